@@ -31,7 +31,12 @@ func awaitAfterARestart(t *testing.T, results bool, restore func(live, backup *e
 	if stop(); err != nil {
 		t.Fatal(err)
 	}
-	cluster.Serve(restore(live, backup, result.ID), "vessel")
+	store, generation := restore(live, backup, result.ID), uint64(0)
+	if store == backup {
+		generation = 1
+	}
+	mustStart(t, cluster.ServiceProfile("vessel"), store, keelwright.WithStoreGeneration(generation))
+	cluster.Await("vessel")
 	_, err = cluster.Client().Await(patiently(t), result.ID, "vessel")
 	return err
 }

@@ -13,12 +13,12 @@ import (
 )
 
 // serveFrom serves one service from a directory, until the function that it returns is called.
-func serveFrom(t *testing.T, profile, dir string) (stop func()) {
+func serveFrom(t *testing.T, profile, dir string, opts ...keelwright.Option) (stop func()) {
 	db, err := embedded.Open(dir, func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error { return tx.Add("booked", 1) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	service, err := keelwright.Start(context.Background(), profile, db)
+	service, err := keelwright.Start(context.Background(), profile, db, opts...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,10 +58,11 @@ func TestRestoringOneServiceDoesNotChangeASavedOutcome(t *testing.T) {
 			for i := range keelwrighttest.Acceptors {
 				cluster.StopAcceptor(i)
 			}
+			var generation uint64
 			if restore {
-				live = backup
+				live, generation = backup, 1
 			}
-			defer serveFrom(t, profile, live)()
+			defer serveFrom(t, profile, live, keelwright.WithStoreGeneration(generation))()
 			cluster.StartAcceptor(0)
 			cluster.StartAcceptor(1)
 

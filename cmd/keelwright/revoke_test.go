@@ -293,51 +293,14 @@ func (f folder) serve(cluster string, generation uint64) (served bool) {
 	return served
 }
 
-// The second store may be an operator's or a thief's. Only the way in which its key is revoked says which.
-func TestOnlyAKeyThatIsRevokedAsStolenGivesUpItsName(t *testing.T) {
-	for name, c := range map[string]struct {
-		revoke []string
-		stolen bool
-	}{
-		"replaced":                 {[]string{"--replaced --force"}, false},
-		"replaced, by its file":    {[]string{"--replaced --force old.toml"}, false},
-		"by its file":              {[]string{"--free-name old.toml"}, true},
-		"replaced, and then named": {[]string{"--replaced --force", "--free-name old.toml"}, true},
-		"by its holder":            {[]string{"--free-name service/yard"}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const authority = " --authority c/authority.toml"
-			s := newShell(t)
-			s.found(3)
-			s.serveThree()
-			first, second := s.newFolder(), s.newFolder()
-			if !first.serve("c", 0) || !second.serve("c", 1) {
-				t.Fatal("set-up: the name has not gone from one store to the other")
-			}
-			s.copyFile("c/services/yard.toml", "old.toml")
-			s.ok("rotate c/services/yard.toml" + authority)
-			for _, what := range c.revoke {
-				s.eventually("revoke "+what+authority, "saved by acceptors 0, 1, 2")
-			}
-			s.ok("rotate c/services/yard.toml" + authority) // since revoking the holder shuts out the new key too
-			if back := first.serve("c", 0); back != c.stolen {
-				t.Errorf("the first store has the name again: %v", back)
-			}
-		})
-	}
-}
-
-// The key has leaked, and the store that was replaced is the first to start with the new one.
-func TestARevocationFreesNoNameUnlessTheOperatorSaysSo(t *testing.T) {
+// The second store may be an operator's or a thief's, and the first is the first to start with the new key.
+func TestARevocationFreesNoName(t *testing.T) {
 	const authority = " --authority c/authority.toml"
-	for name, c := range map[string]struct {
-		issuer, revoke string
-		flag           bool // or else the first store is started with a generation
-	}{
-		"by its file":                     {"c", "old.toml", true},
-		"by its holder":                   {"c", "service/yard", true},
-		"by its term alone":               {"copy", "service/yard", true},
-		"and a generation gives it still": {"c", "service/yard", false},
+	for name, c := range map[string]struct{ issuer, revoke string }{
+		"as replaced":       {"c", "--replaced --force"},
+		"by its file":       {"c", "old.toml"},
+		"by its holder":     {"c", "service/yard"},
+		"by its term alone": {"copy", "service/yard"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newShell(t)
@@ -350,25 +313,17 @@ func TestARevocationFreesNoNameUnlessTheOperatorSaysSo(t *testing.T) {
 			if !first.serve("c", 0) || !second.serve("c", 1) {
 				t.Fatal("set-up: the name has not gone from one store to the other")
 			}
-			revoke := func(what string) {
-				s.eventually("revoke "+what+authority, "saved by acceptors 0, 1, 2")
-				s.ok("rotate c/services/yard.toml" + authority)
-			}
-			revoke(c.revoke)
+			s.ok("rotate c/services/yard.toml" + authority)
+			s.eventually("revoke "+c.revoke+authority, "saved by acceptors 0, 1, 2")
+			s.ok("rotate c/services/yard.toml" + authority) // since revoking the holder shuts out the new key too
 			if first.serve("c", 0) {
 				t.Fatal("the store that was replaced has been given the name")
 			}
 			if !second.serve("c", 1) {
 				t.Fatal("the right store has lost its name")
 			}
-
 			// The control: the operator finds that the second store is a thief's after all.
-			generation := uint64(2)
-			if c.flag {
-				revoke("--free-name " + c.revoke)
-				generation = 0
-			}
-			if !first.serve("c", generation) {
+			if !first.serve("c", 2) {
 				t.Error("the first store does not have the name again")
 			}
 		})
@@ -384,7 +339,7 @@ func TestAStoreOfAnotherClusterDoesNotGetANameAfterATheft(t *testing.T) {
 	if !right.serve("c", 0) || !wrong.serve("keelwright-dev", 0) {
 		t.Fatal("set-up: each store has not served its own cluster")
 	}
-	s.eventually("revoke --free-name service/yard --authority c/authority.toml", "saved by acceptors 0, 1, 2")
+	s.eventually("revoke service/yard --authority c/authority.toml", "saved by acceptors 0, 1, 2")
 	s.ok("rotate c/services/yard.toml --authority c/authority.toml")
 	if wrong.serve("c", 0) {
 		t.Fatal("a store that has only served another cluster has been given the name")

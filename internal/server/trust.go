@@ -104,12 +104,6 @@ func (s *server) revoked(keyAndTerm string) bool {
 	return trust.Revokes(key) || trust.Revokes(term)
 }
 
-// stolen takes a [protocol.Identity]'s Key.
-func (s *server) stolen(keyAndTerm string) bool {
-	trust, _ := s.keyring.Trust()
-	return trust.Stolen(pki.SplitTerm(keyAndTerm))
-}
-
 // Trust implements [admin.Source].
 func (s *server) Trust(ctx context.Context) (admin.Trust, error) {
 	trust, err := s.trust.save()

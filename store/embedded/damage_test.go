@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -17,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
 // history returns a closed store's files at two times, between which its log was trimmed.
@@ -245,11 +246,51 @@ func TestTheLossOfAWholeSyncedWriteIsNoticed(t *testing.T) {
 			t.Errorf("below the floor, Confirm = %v", err)
 		}
 	})
-	t.Run("straight after the sync", func(t *testing.T) {
-		knownbug.Fails(t, "disk-10")
-		crashed, path, vote := crashAfterAVote(t)
-		wantVoteOrDamage(t, erase(t, crashed, path, vote, 2*blockBytes), true)
+	// The disk is then that of a crash before the write, so Open cannot know. The acceptors do.
+	t.Run("straight after the sync, if the part has committed", func(t *testing.T) {
+		fs, cluster := vfs.NewCrashableMem(), keelwrighttest.New(t)
+		handler := func(_ context.Context, tx *Tx, _ keelwright.Request) error { return book(tx) }
+		db := open(t, fs, handler)
+		store := &crashing{Store: db, fs: fs}
+		stop := cluster.Serve(store, "yard")
+		db.checkpointer.Lock() // holds up the store's upkeep
+		_, err := cluster.Client().Commit(t.Context(), keelwright.Op{Service: "yard"})
+		db.checkpointer.Unlock()
+		stop()
+		check(t, err)
+
+		crashed := store.crashed.Load()
+		path, vote := findVote(t, crashed)
+		for _, lost := range []int{2 * blockBytes, 0} { // and then the control
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			err := keelwright.Serve(ctx, cluster.ServiceProfile("yard"), open(t, erase(t, crashed, path, vote, lost), handler), keelwright.WithTrace(keelwright.Trace{Ready: cancel}))
+			if cancel(); errors.Is(err, keelwright.ErrWrongStore) != (lost > 0) {
+				t.Errorf("with %d bytes lost, Serve returned %v", lost, err)
+			}
+		}
 	})
+}
+
+// A crashing store keeps its disk as it was when its first vote's sync returned. From that Prepare on it writes no mark.
+type crashing struct {
+	keelwright.Store
+	fs       *vfs.MemFS
+	prepared atomic.Bool
+	crashed  atomic.Pointer[vfs.MemFS]
+}
+
+func (s *crashing) Prepare(ctx context.Context, req keelwright.Request) error {
+	s.prepared.Store(true)
+	err := errors.Join(s.Store.Prepare(ctx, req), s.Store.Sync(ctx))
+	s.crashed.CompareAndSwap(nil, s.fs.CrashClone(vfs.CrashCloneCfg{}))
+	return err
+}
+
+func (s *crashing) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	if s.prepared.Load() {
+		return errors.New("the store has crashed")
+	}
+	return s.Store.Forget(ctx, floors)
 }
 
 const blockBytes = 4 << 10

@@ -76,6 +76,7 @@ func (r *rig) backUp(service, how string) (restore func()) {
 				r.startCopy(backup)
 				r.pointAt(service, backup)
 				r.record.add(loss)
+				r.raiseGeneration(service)
 			}
 		}
 		r.copyStore(service, backups)
@@ -84,8 +85,22 @@ func (r *rig) backUp(service, how string) (restore func()) {
 		must(os.RemoveAll(files))
 		if how == oldCopy {
 			must(os.Rename(filepath.Join(r.dir, backups, filepath.Base(files)), files))
+			r.raiseGeneration(service)
 		}
 		r.record.add(loss)
+	}
+}
+
+// raiseGeneration is the operator's word that a restored store is to be served.
+func (r *rig) raiseGeneration(service string) {
+	const setting = "KEELWRIGHT_STORE_GENERATION=%d"
+	var generation int
+	_, _ = fmt.Sscanf(r.environment[service], setting, &generation)
+	for process, served := range r.participants() {
+		if served == service {
+			r.environment[process] = fmt.Sprintf(setting, generation+1)
+			r.environment[process+agentSuffix] = r.environment[process]
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	sdk      = "internal/sdk"
 )
 
-var bugs = slices.Concat(basicBugs, recoveryBugs, silenceBugs, stepsBugs)
+var bugs = slices.Concat(basicBugs, identityBugs, recoveryBugs, silenceBugs, stepsBugs)
 
 var basicBugs = []bug{
 	// Paxos.
@@ -42,53 +42,6 @@ var basicBugs = []bug{
 	}},
 	{"no-takeover", "Nobody runs a ballot for a dead coordinator.", []edit{
 		{protocol, "case len(c.parts) == 0 && tk.now < c.graceUntil:", "case len(c.parts) == 0:\ntk.yield(c, tk.now+tk.backOff(c))\ncase false:"},
-	}},
-
-	// One name has one store.
-	{"one-acceptor-names-a-store", "A store serves once any acceptor has offered it the name.", []edit{
-		{protocol, "return generation, count > p.Size/2", "return generation, count > 0"},
-	}},
-	{"offer-before-sync", "An acceptor offers a store a name before that is on disk.", []edit{
-		{protocol, "bd.written <= bd.log.synced {", "true {"},
-	}},
-	{"bindings-trimmed", "A checkpoint leaves out which store has each name.", []edit{
-		{protocol, "a.binder.save(a.binder.all())", ""},
-	}},
-	{"every-group-offers", "Two groups can each give a name to a different store.", []edit{
-		{protocol, "m.Confirmed || bd.makesOffers()", "true"},
-	}},
-	{"joining-group-offers", "A group that has heard of no other gives names away.", []edit{
-		{protocol, "len(bd.layout.Groups) == 0 || i >= 0 &&", "i < 0 ||"},
-	}},
-	{"claims-not-reconsidered", "A claim that came before it was a group's turn to offer is never answered.", []edit{
-		{protocol, "gs.binder.reconsider()", ""},
-	}},
-	{"revocation-frees-a-name", "Once a binding's key is revoked, an empty store can have the name.", []edit{
-		{protocol, "bd.lapsed(name) && (m.Served || m.Confirmed) &&", "bd.lapsed(name) &&"},
-	}},
-	{"rotation-frees-a-name", "A binding lapses with a key that was merely replaced.", []edit{
-		{protocol, "bd.stolen(b.Key)", "bd.revoked(b.Key)"},
-	}},
-	{"rotation-forgets-a-copy", "Marks end with a key that was merely replaced.", []edit{
-		{protocol, "bd.stolen(m.Key)", "bd.revoked(m.Key)"},
-	}},
-	{"newcomer-beats-the-sweep", "After a theft, a newcomer can take the name of a store that is connected with a good key.", []edit{
-		{protocol, " && !bd.heldAgainst(m.Store, name)", ""},
-	}},
-	{"copy-vouched-for", "A replica vouches for a newcomer whose mark it has not found.", []edit{
-		{protocol, "w.verdict = protocol.Foreign", "w.verdict = protocol.Vouched"},
-	}},
-	{"marks-never-judged", "A replica judges the marks only when none has risen since it read them.", []edit{
-		{protocol, "s.changed && !s.read &&", "s.changed &&"},
-	}},
-	{"verdict-on-an-old-count", "A newcomer believes its voucher by a count that it read before the verdict.", []edit{
-		{protocol, "s.judged, s.read = own, false", "s.judged = own"},
-	}},
-	{"superseded-store-called", "An acceptor gives work to a process whose place another has taken.", []edit{
-		{protocol, "own.State != protocol.Serving\n", "own.State < protocol.Serving\n"},
-	}},
-	{"marks-trimmed", "A checkpoint leaves out the stores' marks.", []edit{
-		{protocol, "a.binder.saveMarks(a.binder.allMarks())", ""},
 	}},
 
 	// Closing and expiry.

@@ -27,8 +27,9 @@ type check struct {
 const stories = "TestSilence.*|TestAnOperatorCanRelease.*|TestACommitThatOnlyOneReplica.*|TestAnAbortThatAnEarlierBuild.*|TestAServiceThatCannotReport.*|TestALatePrepareDoesNotEndTheLook|TestAVetoDoesNotOutweigh.*|TestAServiceThat(Lost|Votes|Invents|SaidNo).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestDisputesThatEnd.*|TestAnAbortThatWasToldAfter.*|TestARestartedMemberDoesNotVouch.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceForgetsAPart.*|TestAServiceThat(Disputes|Missed|IsNamedLate|Posts).*|TestAServiceCannot(Dispute|HaveAnothers).*|TestAnAcceptorThatHas(Met|YetToHear).*|TestASuccessor(Asks|Keeps).*|TestAFloodOfLookupsDoesNotOpen.*|TestARetir(edGroup|ingGroup)(DoesNot|Leaves).*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachine(That|And|DoesNot|CannotSplit).*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestEveryReplicaIsAsked.*|TestALearner.*|TestAPressed.*|TestARegister(That|Takes).*|TestAnInventedEpoch.*|TestTwoPartsInABusyStore.*|TestAnOutbidCommit.*|TestAPartIsReadAgain.*"
 
 var checks = []check{
-	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARotationLetsIn.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has).*|TestOwnBallot.*|TestDirectVotes.*")},
+	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestATrail.*|TestATagShows.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has).*|TestOwnBallot.*|TestDirectVotes.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
+	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},
@@ -36,6 +37,8 @@ var checks = []check{
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
+	{"stores that go back", []string{protocol, sdk}, false, goTest("keelwrighttest", "TestAStoreThatLacksOnly.*|TestADatabaseThatGoesBack.*|TestAReplicaFindsThat.*")},
+	{"two clusters", []string{protocol, sdk}, false, goTest("cmd/keelwright", "TestAnotherClustersPart.*|TestAStoreThatHasMoved.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 

@@ -98,7 +98,7 @@ func (a *acceptor) start() {
 			Self: a.member, Size: len(a.group.members), Services: w.services,
 			Group: a.group.id, Layout: profile,
 			VoteDeadline: w.voteDeadline, Retention: w.retention, Epochs: w.epochs,
-			Rand: rand.New(rand.NewPCG(seed, 0)), Revoked: w.isRevoked, Stolen: w.isStolen,
+			Rand: rand.New(rand.NewPCG(seed, 0)), Revoked: w.isRevoked,
 		},
 		Transport: a.transport(), FS: a.fs, LogDir: logDir, Log: a.logOptions(), Archive: a.archive,
 	})

@@ -1,62 +1,80 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	coreparticipant "github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
-// Wherever stores claim their names they also keep marks. No replica may be taken for a copy, and no restored store
-// for a fork. In some runs the rival is a copy of the first store. It is started beside that a few times, with data of
-// different ages, and the last copy then goes on asking amid the faults, also while its original is away.
+// Wherever stores claim their names they also keep marks. A store that has lost nothing may never be turned away, and one
+// that has lost a commit may not be served without an operator's word. In some runs the rival is a copy of the first store.
+// It is started beside that a few times, with data of different ages, and the last copy then goes on asking amid the
+// faults, also while its original is away.
 
 const (
 	copiesTurnedAway = "rival.CopiesTurnedAway"
-	takenForRestored = "rival.TakenForRestored"
+	lackedAMark      = "rival.LackedAMark"
+	lackedACommit    = "rival.LackedACommit"
 )
 
-// Mark and the two methods after it implement [coreparticipant.Marker].
-func (p *participant) Mark(raise, seek []protocol.Epoch) {
+// Look and the two methods after it implement [coreparticipant.Marker].
+func (p *participant) Look(look coreparticipant.Look) {
 	s, ok := p.store, !p.w.chance(p.w.storeErrors)
-	var reached []bool
+	var missing coreparticipant.Sight
 	var through int
 	p.job(0, func() {
-		if ok || p.w.chance(0.5) {
-			s.forget(raise)
+		if missing.LacksOwn = s.floors[look.Own.Series] < look.Own.Number; !missing.LacksOwn && (ok || p.w.chance(0.5)) {
+			s.forget(look.Raise)
 		}
 		through = s.synced + len(s.unsynced)
 	}, func() {
 		p.awaitDisk(func() {
 			p.job(0, func() {
 				s.syncThrough(through)
-				reached = haveReached(s.floors, seek)
-			}, func() { p.machine.Marked(p.clock(), reached, ok) })
+				missing.Marks, missing.Parts = lackedMarks(s.floors, look.Marks), slices.DeleteFunc(slices.Clone(look.Parts), s.has)
+			}, func() { p.machine.Looked(p.clock(), missing, ok) })
 		})
 	})
 }
 
 func (p *process) Random() uint64 { return p.w.rand.Uint64() }
 
-func (p *participant) Found(f coreparticipant.Finding, _ uint64) {
-	p.w.logf("%s makes finding %d", p.name, f)
-	switch {
-	case f == coreparticipant.Copy:
-		p.turnAway("as a copy")
-	case p.robbed():
-	case f == coreparticipant.Forked, p.store.restoredAfter == 0 && !p.w.restores:
-		p.w.violate("one name has one store", "%s has the only data of %v, and makes finding %d", p.name, p.store.services, f)
-	case f == coreparticipant.Restored:
-		p.w.count(takenForRestored)
+func (p *participant) Lacking(what coreparticipant.Lack, generation uint64) {
+	s, lostPart := p.store, what.Part != protocol.Part{}
+	if lostPart {
+		p.w.count(lackedACommit)
+	} else {
+		p.w.count(lackedAMark)
 	}
+	// A commit may be saved only after the operator has spoken.
+	p.turnAway(fmt.Sprintf("for lack of %+v", what), generation, s.wentBack && (p.word <= s.wentBackIn || lostPart && s.applied[what.Part] == 0))
 }
 
-func haveReached(floors map[protocol.SeriesID]uint32, seek []protocol.Epoch) (reached []bool) {
-	for _, floor := range seek {
-		reached = append(reached, floors[floor.Series] >= floor.Number)
+func (s *store) has(part protocol.Part) bool {
+	return s.holds(part) || s.fence[part] || s.belowFloor(part)
+}
+
+func lackedMarks(floors map[protocol.SeriesID]uint32, marks []protocol.Epoch) []protocol.Epoch {
+	return slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Epoch) bool { return floors[mark.Series] >= mark.Number })
+}
+
+// outcomeWait is how long a newcomer waits to hear whether a part that its store lacks has committed.
+const outcomeWait = 2 * time.Second
+
+// checkServed follows each turn of a process whose store claims its names.
+func (p *participant) checkServed() {
+	s := p.store
+	if p.spoke || !p.machine.SpeaksForItsServices() {
+		return
 	}
-	return reached
+	if s.lostACommit && p.word <= s.wentBackIn && p.w.now < p.born+outcomeWait/2 {
+		p.w.violate("one name has one store", "%s has lost a commit, and is served without an operator's word", p.name)
+	}
+	p.spoke, s.servedIn = true, max(s.servedIn, p.word+1)
 }
 
 // startCopies returns once the last has been turned away.
@@ -76,16 +94,16 @@ func (w *world) startCopies() {
 	}
 }
 
-func (r *rival) Mark(raise, seek []protocol.Epoch) {
-	for _, floor := range raise {
-		r.floors[floor.Series] = max(r.floors[floor.Series], floor.Number)
+func (r *rival) Look(look coreparticipant.Look) {
+	for _, mark := range look.Raise {
+		r.floors[mark.Series] = max(r.floors[mark.Series], mark.Number)
 	}
-	r.later(ms, func() { r.machine.Marked(r.clock(), haveReached(r.floors, seek), true) })
+	r.later(ms, func() {
+		r.machine.Looked(r.clock(), coreparticipant.Sight{Marks: lackedMarks(r.floors, look.Marks)}, true)
+	})
 }
 
-func (r *rival) Found(f coreparticipant.Finding, _ uint64) {
-	if f == coreparticipant.Copy {
-		r.w.count(copiesTurnedAway)
-		r.restartSoon()
-	}
+func (r *rival) Lacking(coreparticipant.Lack, uint64) {
+	r.w.count(copiesTurnedAway)
+	r.restartSoon()
 }

@@ -17,6 +17,8 @@ type participant struct {
 	hosting
 	store   *store
 	machine *coreparticipant.Participant
+	word    uint64 // the generation that this life was given
+	spoke   bool   // for its services, in this life
 	hung    []hold // prepares that end only when they are interrupted
 }
 
@@ -43,7 +45,12 @@ func (p *participant) start() {
 	p.every(100*ms, p.expireLeases)
 }
 
-func (p *participant) stepped() {}
+func (p *participant) stepped() {
+	if p.w.claims {
+		p.checkServed()
+	}
+}
+
 func (p *participant) stop() {
 	p.hung = nil
 	p.stopHosting()
@@ -112,12 +119,17 @@ func (p *participant) Interrupt(part protocol.Part) {
 func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 	w := p.w
 	w.onLearn(p, part, outcome)
-	ok := !w.chance(w.storeErrors)
+	ok, lost := !w.chance(w.storeErrors), false
 	p.job(0, func() {
-		if ok || w.chance(0.5) {
+		if lost = outcome == protocol.Committed && !p.store.has(part); ok || w.chance(0.5) {
 			p.store.finish(part, outcome)
 		}
-	}, func() { p.machine.Finished(p.clock(), part, ok) })
+	}, func() {
+		if ok && lost {
+			p.machine.Lost(part)
+		}
+		p.machine.Finished(p.clock(), part, ok)
+	})
 }
 
 func (p *participant) Recover(part protocol.Part, raise protocol.Register) {

@@ -105,7 +105,12 @@ func (w *world) restore(which int) fault {
 			w.count(storesEmptied)
 		}
 		b := w.backups[which].clone()
+		s.wentBack, s.wentBackIn, s.lostACommit = true, s.word, false
 		for part, n := range s.applied {
+			isHeld := func(h hold) bool { return h.Part == part }
+			if n > b.applied[part] && part.ID.Epoch.Number >= b.floors[part.ID.Epoch.Series] && !slices.ContainsFunc(b.held, isHeld) {
+				s.lostACommit = s.lostACommit || s.servedIn > s.word
+			}
 			w.counters[commitsLost] += uint64(max(0, n-b.applied[part]))
 		}
 		for i := range b.held {

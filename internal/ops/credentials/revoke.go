@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
@@ -17,7 +16,6 @@ type Revocation struct {
 	Names    []string // each is a holder, a key, or the file of a profile or of a certificate
 	Replaced bool     // also all that have been replaced, provided that none is in use
 	Force    bool     // even if one is, or may be; and also a holder that is neither listed nor connected
-	FreeName bool     // also withdraw what the named credentials said of a service's stores, even if they are revoked already
 }
 
 // Revoke shuts credentials out for good, and returns their keys.
@@ -28,7 +26,7 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 				return err
 			}
 		}
-		var terms, thefts []pki.KeyID
+		var terms []pki.KeyID
 		for _, name := range r.Names {
 			named, err := l.keysNamed(a, name, r.Force)
 			if err != nil {
@@ -37,34 +35,11 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 			if keys = append(keys, named...); l.isHolder(name, r.Force) {
 				terms = append(terms, a.CurrentTerms(name)...)
 			}
-			if r.FreeName {
-				thefts = append(thefts, l.thefts(named)...)
-			}
-			if r.FreeName && l.isHolder(name, r.Force) && isService(name) {
-				// The thief's key may be from another copy of the authority, and an earlier revocation may have ended its term.
-				for _, term := range a.AllTerms(name) {
-					thefts = append(thefts, pki.TheftOf(term))
-				}
-			}
 		}
-		return a.Revoke(slices.Concat(terms, thefts, keys)...)
+		return a.Revoke(slices.Concat(terms, keys)...)
 	})
 	return keys, p, err
 }
-
-// thefts returns the entries that say that a thief has used some keys. The list has little room, so it
-// leaves out the keys that are known not to be a service's, which have no say about stores.
-func (l Ledger) thefts(keys []pki.KeyID) (thefts []pki.KeyID) {
-	for _, key := range keys {
-		i := slices.IndexFunc(l.Entries, func(e Entry) bool { return e.Key == key })
-		if i < 0 || isService(l.Entries[i].Holder) {
-			thefts = append(thefts, pki.TheftOf(key))
-		}
-	}
-	return thefts
-}
-
-func isService(holder string) bool { return strings.HasPrefix(holder, pki.RoleService.String()+"/") }
 
 // isHolder takes only a listed name without force, since a mistyped one would otherwise seem to work.
 func (l Ledger) isHolder(name string, force bool) bool {

@@ -261,7 +261,7 @@ func (r *stepsRiot) check(v *visitor, m protocol.Message) {
 	case protocol.Decision:
 		r.checkOutcome(v, m)
 	case protocol.Bound: // the answer to an accidental claim
-		if b := m.Binding; v.Role != protocol.RoleParticipant || b.Key != "" || b.RivalKey != "" || !slices.Contains(v.Services, b.Service) {
+		if b := m.Binding; v.Role != protocol.RoleParticipant || !slices.Contains(v.Services, b.Service) {
 			r.Fatalf("%s was sent %+v", v.Holder, m)
 		}
 	case protocol.Question:

@@ -131,7 +131,7 @@ func (g *group) start(i int) {
 	g.members[i], m.peers, m.visitors = m, map[protocol.Peer]*member{}, map[protocol.Peer]*visitor{}
 	m.Acceptor = acceptor.New(acceptor.Config{
 		Self: m.self, Size: len(g.members), Services: services, VoteDeadline: 3 * time.Second, Retention: g.retention, Epochs: g.epochs,
-		Rand: rand.New(rand.NewPCG(g.rand.Uint64(), 1)), Revoked: func(key string) bool { return g.revoked[key] }, Stolen: func(key string) bool { return g.revoked[key] },
+		Rand: rand.New(rand.NewPCG(g.rand.Uint64(), 1)), Revoked: func(key string) bool { return g.revoked[key] },
 	}, m, m)
 	for index, record := range m.log {
 		m.Replay(uint64(index+1), g.decode(record))

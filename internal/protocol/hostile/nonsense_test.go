@@ -124,7 +124,7 @@ func (b *babel) begin() {
 	b.client.Replica = 1
 	yard := participant.New(len(b.members), b.yard, b.yard, nil)
 	yard.RequireClaim(func(protocol.Binding, bool) {})
-	yard.Claim(1, 0, false)
+	yard.Claim(1, 0)
 	b.web.Machine, b.yard.Machine = b.client, yard
 	// These are rare, or never sent in a group on its own.
 	group := protocol.Group{Stage: protocol.Active, Hosts: make([]protocol.Host, len(b.members))}

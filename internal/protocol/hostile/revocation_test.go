@@ -81,44 +81,43 @@ func TestAFalseReportEndsWithItsRevocation(t *testing.T) {
 	}
 }
 
-// The thief says that the yard has a new store, as an operator would have it say.
-func TestATakenNameComesBackWithTheRevocation(t *testing.T) {
+// The thief says that the yard has a new store, or that its store has lost something, as the yard itself would say it.
+func TestATakenNameComesBackWithTheNextGeneration(t *testing.T) {
 	t.Parallel()
-	run := func(t *testing.T, generation uint64) {
-		g := newGroup(t, production)
-		honest := protocol.Claim{Store: 1, Generation: 1, Confirmed: true}
-		g.service(0, "yard", "yard").willing().say(honest)
-		g.run(time.Second)
-		g.service(0, "thief", "yard").say(protocol.Claim{Store: 2, Generation: generation, Confirmed: true})
-		g.run(time.Second)
-		g.revoke("thief")
-		g.service(0, "yard", "yard").willing().say(honest)
-		g.run(5 * time.Second)
-		g.client(0, "web").mustCommit(1, "yard")
+	for name, theft := range map[string][]protocol.Message{
+		"it claims a later generation": {protocol.Claim{Store: 2, Generation: 2, Confirmed: true}},
+		"it disputes the present one":  {protocol.Claim{Store: 2, Generation: 1, Confirmed: true}},
+		"it says that the store has lost a mark": {
+			protocol.Claim{Store: 1, Generation: 1, Confirmed: true},
+			protocol.Post{Version: 1, Own: protocol.StoreMark{Writer: protocol.MarkSeries(3), Count: 1, State: protocol.Serving, Generation: 1 << 60}, Lacks: protocol.MarkSeries(3)},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, production)
+			var bound protocol.Binding
+			g.members[0].onSend = func(m protocol.Message) {
+				if b, ok := m.(protocol.Bound); ok {
+					bound = b.Binding
+				}
+			}
+			serve := func(generation uint64) {
+				yard := g.service(0, "yard", "yard").willing()
+				yard.say(protocol.Claim{Store: 1, Generation: generation, Confirmed: true})
+				yard.say(protocol.Post{Version: 1, Own: protocol.StoreMark{Writer: protocol.MarkSeries(10 + generation), Count: 1, State: protocol.Serving}})
+				g.run(5 * time.Second)
+			}
+			serve(1)
+			thief := g.service(0, "thief", "yard")
+			for _, m := range theft {
+				thief.say(m)
+			}
+			g.run(time.Second)
+			g.revoke("thief")
+			if serve(1); bound.Store == 1 {
+				t.Fatal("the revocation has changed which store has the name")
+			}
+			serve(bound.Generation + 1)
+			g.client(0, "web").mustCommit(1, "yard")
+		})
 	}
-	t.Run("control, it claims an old generation", func(t *testing.T) { run(t, 0) })
-	t.Run("fault", func(t *testing.T) { run(t, 2) })
-	t.Run("it disputes the present one", func(t *testing.T) { run(t, 1) })
-}
-
-// The thief posts a mark that no store has. One replica of the yard finds it dead, just as the other finds it alive.
-func TestAThiefsMarkDoesNotSetTheRealReplicasAgainstEachOther(t *testing.T) {
-	t.Parallel()
-	g := newGroup(t, production)
-	claim := protocol.Claim{Store: 1, Confirmed: true}
-	mark := func(n uint64, state protocol.MarkState) protocol.StoreMark {
-		return protocol.StoreMark{Writer: protocol.MarkSeries(n), Count: 1, State: state}
-	}
-	one, other, thief := g.service(0, "yard", "yard").willing(), g.service(0, "yard", "yard").willing(), g.service(0, "thief", "yard")
-	one.say(claim)
-	other.say(claim)
-	thief.say(claim)
-	thief.say(protocol.Post{Version: 1, Own: mark(3, protocol.Serving)})
-	g.run(time.Second)
-	one.say(protocol.Post{Version: 1, Own: mark(1, protocol.Serving), Others: []protocol.StoreMark{mark(3, protocol.Lost)}})
-	other.say(protocol.Post{Version: 1, Own: mark(2, protocol.Serving), Fork: protocol.MarkSeries(3)})
-	g.run(time.Second)
-	g.revoke("thief")
-	g.run(5 * time.Second)
-	g.client(0, "web").mustCommit(1, "yard")
 }

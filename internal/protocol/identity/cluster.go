@@ -36,13 +36,13 @@ const (
 
 // Read is the inverse of [ClusterTag.Sign]. An id certifies its roster, so a tag cannot be mistaken for a part of that.
 func (t ClusterTag) Read(id protocol.ID, saved []byte) (protocol.Roster, Owner) {
-	switch n := len(saved) - len(t); {
-	case n < 0 || protocol.Roster(saved[:n]).Services(id) == nil:
+	n := len(saved) - len(t)
+	if n < 0 || protocol.Roster(saved[:n]).Services(id) == nil {
 		return saved, Unsigned
-	case ClusterTag(saved[n:]) == t:
-		return saved[:n:n], Ours
+	} else if ClusterTag(saved[n:]) != t {
+		return saved[:n:n], Theirs
 	}
-	return nil, Theirs
+	return saved[:n:n], Ours
 }
 
 // A Tenure says whether a whole store is a cluster's, so that no other gives it work. A store has a mark that counts how

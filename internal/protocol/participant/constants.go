@@ -19,7 +19,7 @@ const (
 	// finishInterval is how soon a store that failed to apply an outcome is asked again.
 	finishInterval = 100 * time.Millisecond
 
-	// aloneWait is how long a newcomer waits for a verdict on its mark, or for a store that is further on than its own.
+	// aloneWait is how long a newcomer waits for a verdict on its mark, or for the outcome of a part that its store lacks.
 	aloneWait = 2 * time.Second
 )
 
@@ -30,6 +30,9 @@ const (
 
 	// markInterval is how often a store that is at work has its mark raised, which also costs a write and a sync.
 	markInterval = time.Second
+
+	// idleLookInterval is how often a store that has no work is asked for its mark, in case it has gone back in time.
+	idleLookInterval = 5 * time.Second
 
 	// A store's slowest answer counts as at most maxStoreLag, and is forgotten over lagMemory times its length.
 	maxStoreLag, lagMemory = 2500 * time.Millisecond, 8

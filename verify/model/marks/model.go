@@ -1,36 +1,32 @@
-// Package marks is a model of how a store is told from its copies; see protocol.StoreMark.
+// Package marks is a model of how a store is told from its copies. It calls the rules of package identity, and supplies
+// only their surroundings.
 //
-// A few processes each serve one of two volumes. The second volume is a copy of the first, made at any moment. The
-// board stands for a majority of the acceptors, so a post is one step. A process looks at the board in one step and
-// acts in another, any process may seem dead or have its key replaced at any time, and no timer holds anybody back.
+// A few processes each serve one of two volumes. The second volume is a copy of the first, made at any moment, and an
+// operator may give one process the word to serve it. The board stands for a majority of the acceptors, so a post is one
+// step. A process looks at the board in one step and acts in another, any process may seem dead at any time, and no timer
+// holds anybody back.
 package marks
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
 
-const processes = 3
-
-// Rules are what a test may weaken.
-type Rules struct {
-	VouchBlindly    bool // a verdict does not depend on finding the mark
-	WorkAtOnce      bool // a newcomer does not look at the board again after it has posted Serving
-	TrustOldMarks   bool // one that nobody has vouched for serves beside those whose marks it has
-	OverlookVouched bool // or takes over though another has been vouched for, and is about to serve
-	OneWayProof     bool // one that is vouched for need not have its voucher's mark
-	CallSuperseded  bool // the acceptors give work to one whose mark has been set aside
-	ForgetCopies    bool // a store with a foreign mark may be served alone
-	LapseOnRotation bool // a verdict ends when its judge's key is replaced
-}
-
-type markState uint8
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
+)
 
 const (
-	unposted markState = iota
-	asking
-	foreign
-	vouched
-	serving
-	setAside // superseded, or lost
+	processes = 3
+	maxCount  = 3
 )
+
+// Rules are what a test may weaken. Mistakes in package identity itself are planted by verify/mutants.
+type Rules struct {
+	WorkAtOnce      bool // a newcomer does not look at the board again after it has posted Serving
+	CallSuperseded  bool // the acceptors give work to one whose mark has been set aside
+	OverlookCommits bool // a newcomer looks only for marks
+	CommitsOnlyOnce bool // or does not look for the commits again once it has superseded the others
+}
 
 type stage uint8
 
@@ -41,158 +37,225 @@ const (
 	looked // at the board
 	posted // Serving
 	working
+	gaveWay
 	stopped
 )
 
 type set uint8 // of processes
 
-func (s set) has(i int) bool { return s&(1<<i) != 0 }
-
 type process struct {
-	stage   stage
-	volume  int
-	saw     set // those who were serving when it looked
-	voucher set
-	vouched bool
+	stage                      stage
+	volume                     uint8
+	word, generation, servedIn uint8
+	joined                     bool
+	verdicts                   [processes]protocol.MarkState
+}
+
+type mark struct {
+	count, generation, judge uint8 // with a count of 0, it has not been posted
+	state                    protocol.MarkState
+}
+
+type volume struct {
+	counts  [processes]uint8
+	commits set // each process makes at most one
 }
 
 type state struct {
-	processes [processes]process
-	board     [processes]markState
-	volumes   [2]set // whose marks each has
-	copied    bool
-	lapsed    set // whose verdicts the board no longer shows
+	processes  [processes]process
+	board      [processes]mark
+	volumes    [2]volume
+	copied     bool
+	generation uint8
+	accepted   set // the commits that the acceptors remember
 }
 
-func (s state) inState(want markState) (all set) {
-	for i, m := range s.board {
-		if m == want {
-			all |= 1 << i
+func (m mark) of(i int) protocol.StoreMark {
+	return protocol.StoreMark{Writer: protocol.SeriesID(i + 1), Count: uint32(m.count), State: m.state, Generation: uint64(m.generation), Judge: protocol.SeriesID(m.judge)}
+}
+
+func (s *state) merge(i int, news mark) {
+	m := identity.MergeMark(s.board[i].of(i), news.of(i))
+	s.board[i] = mark{uint8(m.Count), uint8(m.Generation), uint8(m.Judge), m.State}
+}
+
+// post puts a process's mark on the board, and its verdicts if it is still serving.
+func (s *state) post(i int, as protocol.MarkState) {
+	p := s.processes[i]
+	s.merge(i, mark{count: s.volumes[p.volume].counts[i], generation: p.generation, state: as})
+	for j, verdict := range p.verdicts {
+		if s.board[i].state == protocol.Serving && verdict != protocol.Asking {
+			s.merge(j, mark{state: verdict, judge: uint8(i + 1)})
 		}
 	}
-	return all
 }
 
-func (s *state) raise(who set, to markState) {
-	for i := range s.board {
-		if who.has(i) {
-			s.board[i] = max(s.board[i], to)
+// view is what a process knows once it has read the board, and then its volume.
+func (s *state) view(i int, live bool) identity.View {
+	p := s.processes[i]
+	var others []*identity.Peer
+	for j, m := range s.board {
+		if j != i && m.count > 0 {
+			w := &identity.Peer{StoreMark: m.of(j), Sought: uint32(m.count), Lacked: s.volumes[p.volume].counts[j] < m.count, Verdict: p.verdicts[j]}
+			w.Live, others = live, append(others, w)
 		}
+	}
+	return identity.NewView(s.board[i].of(i), others, uint64(max(p.word, p.servedIn)))
+}
+
+func (p *process) take(v identity.View) {
+	for _, w := range v.Others {
+		p.verdicts[w.Writer-1] = w.Verdict
 	}
 }
 
-// next returns every state that one step leads to, or the rule that such a step would break.
-func (r Rules) next(s state) (all []state, broken string) {
+// next returns every state that one step leads to.
+func (r Rules) next(s state) (all []state) {
 	if !s.copied {
 		n := s
 		n.volumes[1], n.copied = s.volumes[0], true
 		all = append(all, n)
 	}
-	if r.LapseOnRotation {
-		n := s
-		n.lapsed = s.inState(foreign)
-		all = append(all, n)
-	}
 	for i, p := range s.processes {
-		me, has := set(1<<i), s.volumes[p.volume]
-		others := s.inState(serving) &^ me
-		step := func(to stage, change func(*state)) {
+		step := func(to stage, change func(*state, *process)) {
 			n := s
 			if n.processes[i].stage = to; change != nil {
-				change(&n)
+				change(&n, &n.processes[i])
 			}
 			all = append(all, n)
 		}
+		lacksCommit := s.accepted&^s.volumes[p.volume].commits != 0 && !r.OverlookCommits
 		switch p.stage {
 		case unborn:
-			for v := range s.volumes {
-				if v == 0 || s.copied {
-					step(wrote, func(n *state) { n.processes[i].volume, n.volumes[v] = v, n.volumes[v]|me })
+			born := func(volume, word uint8) {
+				step(wrote, func(n *state, p *process) {
+					if word > n.generation {
+						n.generation, n.accepted = word, 0
+					}
+					p.volume, p.word, p.generation, n.volumes[volume].counts[i] = volume, word, n.generation, 1
+				})
+			}
+			if born(0, 0); s.copied {
+				if born(1, 0); i == 0 {
+					born(1, 1)
 				}
 			}
 		case wrote:
-			step(asked, func(n *state) { n.raise(me, asking) })
+			step(asked, func(n *state, _ *process) { n.post(i, protocol.Asking) })
 		case asked:
-			known, shown := s.inState(foreign)&has != 0, s.inState(foreign)&^s.lapsed
-			switch {
-			case s.board[i] == vouched && (p.voucher&others&has != 0 || r.OneWayProof):
-				step(looked, func(n *state) { n.processes[i].vouched = true })
-			case shown.has(i), shown&has != 0 && !r.ForgetCopies:
+			v := s.view(i, false)
+			if next := identity.FirstLook(v, true); v.Lacks() != 0 || lacksCommit || next == identity.Stop {
 				step(stopped, nil)
-			case known:
-				return nil, "a known copy takes over"
-			default:
-				step(looked, func(n *state) { n.processes[i].saw = others })
+			} else {
+				step(looked, func(_ *state, p *process) {
+					p.take(v)
+					p.joined, p.generation = next == identity.Join, max(p.generation, uint8(v.Generation()))
+				})
 			}
 		case looked:
-			step(posted, func(n *state) {
-				n.raise(me, serving)
-				n.raise(p.saw, setAside)
+			step(posted, func(n *state, p *process) {
+				p.servedIn = p.generation
+				n.post(i, protocol.Serving)
 			})
 		case posted:
-			rivals := others
-			if !p.vouched && !r.OverlookVouched {
-				rivals |= s.inState(vouched)
-			}
-			if p.vouched || r.TrustOldMarks {
-				rivals &^= has
-			}
-			if rivals == 0 || r.WorkAtOnce {
-				step(working, nil)
-			} else {
-				step(stopped, nil)                                         // they are live, so it gives way. To ask again is to be another process
-				step(posted, func(n *state) { n.raise(rivals, setAside) }) // or they seem dead
-			}
-		}
-		for j := range processes {
-			if verdict := foreign; p.stage == working && s.board[i] == serving && s.board[j] == asking {
-				if has.has(j) || r.VouchBlindly {
-					verdict = vouched
+			for _, live := range []bool{false, true} {
+				v := s.view(i, live)
+				switch next := identity.SecondLook(v, p.joined); {
+				case r.WorkAtOnce:
+					step(working, nil)
+				case v.Lacks() != 0, lacksCommit && !p.joined && !r.CommitsOnlyOnce:
+					step(stopped, nil)
+				case next == identity.AskAgain, v.Own.State != protocol.Serving: // to ask again is to be another process
+					step(gaveWay, nil)
+				case next == identity.TakeOver:
+					step(looked, func(_ *state, p *process) { p.take(v) })
+				default:
+					step(working, nil)
 				}
-				if verdict == vouched && !has.has(j) {
-					return nil, "a copy is vouched for"
-				}
-				step(p.stage, func(n *state) {
-					n.raise(1<<j, verdict)
-					n.processes[j].voucher = me
+			}
+		case working:
+			if !r.called(s, i) {
+				continue
+			}
+			step(working, func(n *state, p *process) {
+				n.volumes[p.volume].commits |= 1 << i
+				n.accepted |= 1 << i &^ s.volumes[p.volume].commits
+			})
+			if s.volumes[p.volume].counts[i] < maxCount {
+				step(working, func(n *state, p *process) {
+					n.volumes[p.volume].counts[i]++
+					v := n.view(i, true)
+					identity.Judge(v)
+					p.take(v)
+					n.post(i, protocol.Serving)
 				})
 			}
 		}
 	}
-	return all, ""
+	return all
 }
 
-// servesBoth reports whether the acceptors would give work to processes on both volumes.
-func (r Rules) servesBoth(s state) bool {
+// called reports whether the acceptors would give a process work.
+func (r Rules) called(s state, i int) bool {
+	return s.processes[i].stage == working && (s.board[i].state == protocol.Serving || r.CallSuperseded)
+}
+
+// broken returns the promise that a step has broken, if any.
+func (r Rules) broken(before, s state) string {
 	var served [2]bool
+	copyHasServed := false
 	for i, p := range s.processes {
-		called := s.board[i] == serving || r.CallSuperseded
-		served[p.volume] = served[p.volume] || p.stage == working && called
+		served[p.volume] = served[p.volume] || r.called(s, i)
+		copyHasServed = copyHasServed || p.volume == 1 && s.board[i].state >= protocol.Serving
 	}
-	return served[0] && served[1]
+	for i, p := range s.processes {
+		if p.stage == before.processes[i].stage {
+			continue
+		}
+		if p.stage == stopped && p.volume == 0 && !copyHasServed {
+			return "the only store that has been served is turned away"
+		}
+		for j, other := range s.processes {
+			theirs, ours := s.volumes[other.volume], s.volumes[p.volume]
+			if !r.called(s, i) || other.stage != working || other.generation < p.generation && p.word > 0 {
+				continue
+			}
+			if theirs.commits&^ours.commits&(1<<j) != 0 && other.generation == s.generation {
+				return "a store that lacks a commit is served"
+			}
+			if ours.counts[j] == 0 && s.board[j].generation >= uint8(s.view(i, false).Generation()) {
+				return "a store that lacks a mark is served"
+			}
+		}
+	}
+	if served[0] && served[1] {
+		return "both volumes are served at once"
+	}
+	return ""
 }
 
 // Check explores every state, and returns how many there are.
 func (r Rules) Check() (states int, _ error) {
-	seen, together := map[state]bool{{}: true}, false
+	seen, together, restored := map[state]bool{{}: true}, 0, false
 	for queue := []state{{}}; len(queue) > 0; queue = queue[1:] {
-		s := queue[0]
-		all, broken := r.next(s)
-		if r.servesBoth(s) {
-			broken = "both volumes are served at once"
+		s, called := queue[0], 0
+		for i := range processes {
+			if r.called(s, i) {
+				called++
+			}
 		}
-		if broken != "" {
-			return len(seen), fmt.Errorf("%s, in %+v", broken, s)
-		}
-		together = together || s.inState(serving) == 1<<processes-1 && s.processes[0].stage == working && s.processes[1].stage == working
-		for _, n := range all {
+		together, restored = max(together, called), restored || r.called(s, 0) && s.processes[0].word > 0 && s.volumes[0].commits&^s.volumes[1].commits != 0
+		for _, n := range r.next(s) {
+			if broken := r.broken(s, n); broken != "" {
+				return len(seen), fmt.Errorf("%s, in %+v", broken, n)
+			}
 			if !seen[n] {
 				seen[n], queue = true, append(queue, n)
 			}
 		}
 	}
-	if !together {
-		return len(seen), fmt.Errorf("replicas never serve together")
+	if together < processes || !restored {
+		return len(seen), errors.New("replicas never serve together, or an operator's word never lets a backup in")
 	}
 	return len(seen), nil
 }

@@ -14,14 +14,10 @@ func TestAStoreAndItsCopyAreNeverServedAtOnce(t *testing.T) {
 
 func TestEachWeakenedRuleFails(t *testing.T) {
 	for rules, want := range map[Rules]string{
-		{VouchBlindly: true}:    "a copy is vouched for",
-		{WorkAtOnce: true}:      "both volumes are served",
-		{TrustOldMarks: true}:   "both volumes are served",
-		{OverlookVouched: true}: "both volumes are served",
-		{OneWayProof: true}:     "both volumes are served",
+		{WorkAtOnce: true}:      "a store that lacks a mark",
 		{CallSuperseded: true}:  "both volumes are served",
-		{ForgetCopies: true}:    "a known copy takes over",
-		{LapseOnRotation: true}: "a known copy takes over",
+		{OverlookCommits: true}: "a store that lacks a commit",
+		{CommitsOnlyOnce: true}: "a store that lacks a commit",
 	} {
 		if _, err := rules.Check(); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("with %+v the model found %v, and should find that %s", rules, err, want)

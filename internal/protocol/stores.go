@@ -1,0 +1,100 @@
+package protocol
+
+// This file is what is said and saved about the services' stores. Package identity has the rules.
+
+// A StoreID is a random number that is kept with a store's data.
+type StoreID uint64
+
+// Disputed takes the place of a store that has lost something, or of two that have been served in one generation.
+// Only an operator can tell which data are right, so none is served.
+const Disputed StoreID = 0
+
+// A Binding gives a service's name to a store. Only an operator raises its generation.
+type Binding struct {
+	Service    string
+	Generation uint64
+	Store      StoreID
+	Confirmed  bool // otherwise it is only one acceptor's offer
+}
+
+// A MarkState only ever rises.
+type MarkState uint8
+
+// The states, in order.
+const (
+	Asking     MarkState = iota // to be served
+	Foreign                     // a process that serves has not found the mark in its store
+	Vouched                     // or has found it
+	Serving                     // the acceptors give work only in this state
+	Superseded                  // another has taken the writer's place, and has its mark
+	Waived                      // or lacks it, by an operator's word
+)
+
+// A StoreMark says that a store's floor in the series Writer has reached Count. Only one process writes in that series.
+type StoreMark struct {
+	Writer     SeriesID
+	Count      uint32
+	State      MarkState
+	Generation uint64 // in which the writer was accepted
+
+	// Filled in by the acceptor.
+	Judge   SeriesID // the writer who gave it its state, if that was another
+	Service string
+	Live    bool // in a Board: the writer is connected, and answers
+}
+
+// Floor is the mark as a store keeps it.
+func (m StoreMark) Floor() Epoch { return Epoch{m.Writer, m.Count} }
+
+// MarkSeries makes a series for marks from a random number. Its opener is a member that no group has.
+func MarkSeries(random uint64) SeriesID { return SeriesID(random | 0xffff<<48) }
+
+// IsMark reports whether a series is one for marks.
+func (s SeriesID) IsMark() bool { return s == MarkSeries(uint64(s)) }
+
+type (
+	// Claim asks for a participant's store to be given the names of all its services.
+	Claim struct {
+		Store      StoreID
+		Generation uint64
+		Confirmed  bool // a majority has named the store
+	}
+
+	// Bound answers a Claim, and is sent again whenever the answer changes. It has the binding of a service that
+	// belongs to another store if there is one, and otherwise that with the highest generation.
+	Bound struct {
+		Version uint32 // of the answer, within its session
+		Binding
+	}
+
+	// Bindings is a record of the log, and is how acceptors pass on the bindings that are confirmed.
+	Bindings struct{ All []Binding }
+
+	// Post is all that a participant has to say of marks. It replaces any with a lower version.
+	Post struct {
+		Version  uint32
+		Own      StoreMark
+		Others   []StoreMark // with the states that it has found them to have
+		Lacks    SeriesID    // if not 0, it has served, and its store lacks something that this writer wrote
+		Failing  bool        // the store does not answer, so another replica would serve better
+		Checking bool        // it wants [Board.Commits]
+	}
+
+	// Board has the marks of a participant's services, and is sent again whenever they change.
+	Board struct {
+		Version uint32 // of the board, within its session
+		Post    uint32 // the version of the post that it has taken in, and saved
+		Marks   []StoreMark
+		Commits []Part // the latest of those services' that the acceptor has accepted, if the post asks for them
+	}
+
+	// Marks is a record of the log, and is how acceptors pass marks on.
+	Marks struct{ All []StoreMark }
+)
+
+func (Claim) message()    {}
+func (Bound) message()    {}
+func (Bindings) message() {}
+func (Post) message()     {}
+func (Board) message()    {}
+func (Marks) message()    {}

@@ -1,0 +1,239 @@
+package keelwrighttest_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/embedded"
+)
+
+// A replicated store is a primary and an asynchronous standby behind one address. Once the standby has stalled it gets nothing
+// more, and the primary's marks stall too, so that only the last commits tell the two apart.
+type replicated struct {
+	keelwright.Store              // and none of its other interfaces
+	DB               *embedded.DB // the primary
+	t                *testing.T
+	dir              string
+	standby          *embedded.DB
+	promoted         atomic.Bool
+	marking          sync.RWMutex
+}
+
+func newReplicated(t *testing.T) *replicated {
+	dir := t.TempDir()
+	db := openVesselIn(t, dir)
+	return &replicated{Store: db, DB: db, t: t, dir: dir}
+}
+
+// stall returns the function that lets the marks go on.
+func (s *replicated) stall() (resume func()) {
+	s.marking.Lock()
+	dir := s.t.TempDir()
+	if err := errors.Join(s.DB.Sync(s.t.Context()), os.CopyFS(dir, os.DirFS(s.dir))); err != nil {
+		s.t.Fatal(err)
+	}
+	s.standby = openVesselIn(s.t, dir)
+	return s.marking.Unlock
+}
+
+func (s *replicated) now() *embedded.DB {
+	if s.promoted.Load() {
+		return s.standby
+	}
+	return s.DB
+}
+
+func (s *replicated) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	if !s.marking.TryRLock() {
+		return errors.New("not now")
+	}
+	defer s.marking.RUnlock()
+	return s.now().Forget(ctx, floors)
+}
+
+func (s *replicated) Prepare(ctx context.Context, req keelwright.Request) error {
+	return s.now().Prepare(ctx, req)
+}
+
+func (s *replicated) Commit(ctx context.Context, part keelwright.Part) error {
+	return s.now().Commit(ctx, part)
+}
+
+func (s *replicated) Abort(ctx context.Context, part keelwright.Part) error {
+	return s.now().Abort(ctx, part)
+}
+
+func (s *replicated) Confirm(ctx context.Context, part keelwright.Part) error {
+	return s.now().Confirm(ctx, part)
+}
+
+func (s *replicated) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	return s.now().Recover(ctx, part, raise)
+}
+
+func (s *replicated) Held(ctx context.Context) ([]keelwright.Part, error) { return s.now().Held(ctx) }
+func (s *replicated) Sync(ctx context.Context) error                      { return s.now().Sync(ctx) }
+
+// start returns once the service is ready, or has stopped.
+func start(t *testing.T, profile string, store keelwright.Store, opts ...keelwright.Option) (_ *keelwright.Service, refusal error) {
+	t.Helper()
+	ready, stopped := make(chan struct{}), make(chan error, 1)
+	opts = append(opts, keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
+	service, err := keelwright.Start(patiently(t), profile, store, opts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { service.Close() })
+	go func() { stopped <- service.Wait() }()
+	select {
+	case <-ready:
+		return service, nil
+	case err := <-stopped:
+		return service, err
+	}
+}
+
+func mustStart(t *testing.T, profile string, store keelwright.Store, opts ...keelwright.Option) *keelwright.Service {
+	t.Helper()
+	service, err := start(t, profile, store, opts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return service
+}
+
+func sell(t *testing.T, cluster *keelwrighttest.Cluster) {
+	t.Helper()
+	if _, err := cluster.Client().Commit(patiently(t), keelwright.Op{Service: "vessel"}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func needsGeneration(err error, n string) bool {
+	return errors.Is(err, keelwright.ErrWrongStore) && strings.Contains(err.Error(), "KEELWRIGHT_STORE_GENERATION="+n)
+}
+
+func TestAStoreThatLacksOnlyItsLastCommitNeedsAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ lost, restartAcceptors bool }{
+		"control, it lacks nothing":        {false, true},
+		"it lacks one":                     {true, false},
+		"and the acceptors have restarted": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, store := keelwrighttest.New(t), newReplicated(t)
+			profile := cluster.ServiceProfile("vessel")
+			service := mustStart(t, profile, store)
+			cluster.Await("vessel")
+			sell(t, cluster)
+			if store.stall(); c.lost {
+				sell(t, cluster)
+			}
+			service.Close()
+			for i := 0; c.restartAcceptors && i < 2*keelwrighttest.Acceptors; i++ {
+				cluster.StopAcceptor(i % keelwrighttest.Acceptors)
+				cluster.StartAcceptor(i % keelwrighttest.Acceptors)
+				cluster.Await()
+			}
+
+			service, err := start(t, profile, store.standby)
+			if c.lost != (err != nil) || c.lost && !needsGeneration(err, "1") {
+				t.Fatalf("Serve returned %v", err)
+			}
+			if c.lost {
+				mustStart(t, profile, store.DB).Close() // the refusal has cost the primary nothing
+				service = mustStart(t, profile, store.standby, keelwright.WithStoreGeneration(1))
+			}
+			service.Close()
+			mustStart(t, profile, store.standby) // the word is needed once
+			cluster.Await("vessel")
+			sell(t, cluster)
+		})
+	}
+}
+
+func TestADatabaseThatGoesBackUnderItsProcessStopsTheService(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]bool{"control, it loses nothing": false, "it loses one commit": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, store := keelwrighttest.New(t), newReplicated(t)
+			profile := cluster.ServiceProfile("vessel")
+			service := mustStart(t, profile, store)
+			cluster.Await("vessel")
+			resume := store.stall()
+			if lost {
+				sell(t, cluster)
+				for slotsSold(t, store.DB) == 0 {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			time.Sleep(100 * time.Millisecond)
+			store.promoted.Store(true)
+			for range 150 { // more than the acceptors remember
+				sell(t, cluster)
+			}
+			resume()
+
+			stopped := make(chan error, 1)
+			go func() { stopped <- service.Wait() }()
+			select {
+			case err := <-stopped:
+				if !lost || !needsGeneration(err, "1") {
+					t.Fatalf("the service has stopped with %v", err)
+				}
+				if _, err := start(t, profile, store.standby); !needsGeneration(err, "1") {
+					t.Errorf("after a restart, Serve returned %v", err)
+				}
+			case <-time.After(6 * time.Second):
+				if lost {
+					t.Error("the service goes on without a commit")
+				}
+			}
+		})
+	}
+}
+
+// The replica that made the commit dies with the primary, as when a zone is lost.
+func TestAReplicaFindsThatADeadOnesLastCommitIsLost(t *testing.T) {
+	t.Parallel()
+	cluster, store := keelwrighttest.New(t), newReplicated(t)
+	profile := cluster.ServiceProfile("vessel")
+	one, other := &severed{DB: store.DB}, store
+	victim := mustStart(t, profile, markless{one, store})
+	survivor := mustStart(t, profile, declining{other})
+	cluster.Await("vessel")
+	resume := store.stall()
+	for one.prepares.Load() == 0 {
+		_, _ = cluster.Client().Commit(patiently(t), keelwright.Op{Service: "vessel"}) // which the survivor declines
+	}
+	store.promoted.Store(true)
+	victim.Close()
+	resume()
+	if err := survivor.Wait(); !needsGeneration(err, "1") {
+		t.Errorf("the other replica has stopped with %v", err)
+	}
+}
+
+// A markless store is the primary, whose marks stall with the standby.
+type markless struct {
+	*severed
+	pair *replicated
+}
+
+func (s markless) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	return s.pair.Forget(ctx, floors)
+}
+
+type declining struct{ keelwright.Store }
+
+func (declining) Prepare(context.Context, keelwright.Request) error { return keelwright.Decline("no") }
