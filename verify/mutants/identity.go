@@ -48,6 +48,9 @@ var identityBugs = []bug{
 	{"word-serves-any-store", "An operator's word for one store lets in any other.", []edit{
 		{protocol, "max(p.claim.word, s.own.Generation)", "max(p.claim.Generation, s.own.Generation)"},
 	}},
+	{"word-lost-on-a-second-group", "A group that makes no offers confirms a store in the generation before the operator's word.", []edit{
+		{protocol, " && b.Generation >= c.word", ""},
+	}},
 	{"own-mark-not-read", "A process raises its mark without looking for the last count.", []edit{
 		{protocol, "s.look.Own = s.own.Floor()", "s.idleAt = p.Now + idleLookInterval"},
 	}},
