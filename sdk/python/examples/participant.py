@@ -1,15 +1,19 @@
-import json, signal
-import keelwright, keelwright.psycopg
+import json, os, signal
+import keelwright, keelwright.psycopg, psycopg_pool
+
+kw = keelwright.Keelwright()
+pool = psycopg_pool.ConnectionPool(os.environ["DATABASE_URL"], connection_class=keelwright.psycopg.Connection, open=True)
+db = keelwright.psycopg.Database(kw, pool)
 
 def reserve(part: keelwright.Part) -> str:
     order = json.loads(part.payload)
-    with keelwright.psycopg.connect() as db:
-        row = db.execute("UPDATE voyages SET free = free - %(slots)s"
-                         " WHERE name = %(voyage)s AND free >= %(slots)s RETURNING free", order).fetchone()
+    with db.connection(part) as conn:
+        row = conn.execute("UPDATE voyages SET free = free - %(slots)s"
+                           " WHERE name = %(voyage)s AND free >= %(slots)s RETURNING free", order).fetchone()
     if row is None:
         raise keelwright.Decline(f"{order['voyage']} has no room for {order['slots']}")
     return f"{row[0]} slots are left"
 
-keelwright.Keelwright().serve({"vessel": reserve})
+kw.serve({"vessel": reserve})
 print("serving", flush=True)
 signal.pause()

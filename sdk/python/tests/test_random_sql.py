@@ -3,26 +3,28 @@
 import os
 import random
 import unittest
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
 import psycopg
+from support import URL, Process
 
 import keelwright
-from keelwright.psycopg import connect
 
-URL = os.environ["DATABASE_URL"]
+OPTIONS = "-c search_path=north -c TimeZone=Asia/Tokyo -c app.zone=east"
 SCRIPTS = int(os.environ.get("KEELWRIGHT_SCRIPTS", 40))
 RESET, STATE, *STATEMENTS = [line for line in (Path(__file__).parents[2] / "testdata/random.sql").read_text().splitlines() if not line.startswith("--")]
 REFUSALS = ("error 0A000", "error 25000")
 ENDS_THE_TRY = ("error 55P03", "error 57P01")  # a lock conflict, and the end of the lease
 
 
-def perform(seed: int) -> list[tuple[str, str]]:
+def perform(seed: int, connection: AbstractContextManager[psycopg.Connection[Any]]) -> list[tuple[str, str]]:
     """Returns each statement of a script, with what came of it."""
     draw, transcript = random.Random(seed), []
     some = draw.sample([sql for sql in STATEMENTS if seed % 4 == 0 or not sql.endswith("refused")], 12)  # so that statements repeat, and get prepared
-    with connect(URL, options="-c search_path=north -c TimeZone=Asia/Tokyo -c app.zone=east", autocommit=draw.random() < 0.5) as db:
+    with connection as db:
+        db.autocommit = draw.random() < 0.5
         for sql in [*draw.choices(some, k=20), "COMMIT"]:
             values: Any = [draw.randint(1, 4)] if "$1" in sql else None
             try:
@@ -34,19 +36,25 @@ def perform(seed: int) -> list[tuple[str, str]]:
     return transcript
 
 
+def reset(conn: psycopg.Connection[Any]) -> None:
+    """A script's SET outlasts it, as on any pool, and each script on the database itself has a new connection."""
+    conn.execute("RESET ALL")
+    conn.commit()
+
+
 class RandomSQL(unittest.TestCase):
     def test_random_sql_gives_the_same_results_or_a_clear_error(self) -> None:
-        kw, db = self.enterContext(keelwright.Keelwright()), self.enterContext(psycopg.connect(URL, autocommit=True))
+        app, db = Process(self, kwargs={"options": OPTIONS}, reset=reset), self.enterContext(psycopg.connect(URL, autocommit=True))
         self.addCleanup(db.execute, "DROP SCHEMA north, south CASCADE")
         alike = 0
         for seed in range(SCRIPTS):
             db.execute(RESET)
             before = db.execute(STATE).fetchall()
-            want, state = perform(seed), db.execute(STATE).fetchall()
+            want, state = perform(seed, psycopg.connect(URL, options=OPTIONS)), db.execute(STATE).fetchall()
             db.execute(RESET)
             tries: list[list[tuple[str, str]]] = []
             try:
-                kw.run(lambda _: tries.append(perform(seed)), read_your_writes=True)
+                app.kw.run(lambda tx: tries.append(perform(seed, app.db.connection(tx))), read_your_writes=True)
             except keelwright.AbortedError:
                 state = before
             got = tries[0] if tries else []

@@ -1,0 +1,120 @@
+"""SQLAlchemy's own ways of reaching a connection either join or are refused."""
+
+import asyncio
+from contextlib import suppress
+from typing import Any
+
+from shop import ENGINE_URL, Tally
+from sqlalchemy import create_engine, event, insert, select, text
+from sqlalchemy.exc import IntegrityError
+from sqlalchemy.ext.asyncio import AsyncSession, create_async_engine
+from sqlalchemy.orm import Session
+from support import Case, execute, notes
+
+import keelwright
+import keelwright.aio
+import keelwright.sqlalchemy
+from keelwright import AbortedError, Transaction
+
+NOTE = text("INSERT INTO notes VALUES (:note)")
+
+
+class Engines(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        execute("CREATE TABLE tallies (name text PRIMARY KEY, n int)")
+        self.addCleanup(execute, "DROP TABLE tallies")
+        self.engine = create_engine(ENGINE_URL, pool_pre_ping=True)
+        self.addCleanup(self.engine.dispose)
+        self.kw = self.enterContext(keelwright.Keelwright())
+        self.db = keelwright.sqlalchemy.Database(self.kw, self.engine)
+
+    def test_savepoints_batches_and_streamed_results_work(self) -> None:
+        def function(tx: Transaction) -> None:
+            with Session(self.db.engine(tx)) as session:
+                session.execute(insert(Tally), [{"name": name, "n": 1} for name in "abc"])
+                with self.assertRaises(IntegrityError), session.begin_nested():
+                    session.add(Tally(name="a", n=2))
+                session.commit()
+                session.add(Tally(name="undone", n=1))
+                session.flush()
+                session.rollback()
+                for name in list(session.scalars(select(Tally.name).execution_options(yield_per=2))):
+                    session.execute(NOTE, {"note": name})
+                session.commit()
+
+        self.check_joined(function, ["a", "b", "c"])
+
+    def test_an_engine_that_is_derived_from_the_joined_one_joins(self) -> None:
+        def function(tx: Transaction) -> None:
+            with self.db.engine(tx).execution_options(isolation_level="AUTOCOMMIT").connect() as conn:
+                conn.execute(NOTE, {"note": "autocommit"})
+                conn.invalidate()
+                conn.rollback()
+                conn.execute(NOTE, {"note": "reconnected"})
+                conn.commit()
+                with conn.engine.begin() as other:
+                    other.execute(NOTE, {"note": "its engine"})
+
+        self.check_joined(function, ["autocommit", "its engine", "reconnected"])
+
+    def test_the_engines_listeners_are_obeyed(self) -> None:
+        def on_connect(driver: Any, _record: object) -> None:
+            driver.execute("SET app.region = 'north'")
+            driver.commit()
+
+        def function(tx: Transaction) -> None:
+            with self.db.engine(tx).begin() as conn:
+                conn.execute(text("INSERT INTO notes VALUES (current_setting('app.region') || ' ' || current_setting('app.tenant'))"))
+
+        event.listen(self.engine, "connect", on_connect)
+        event.listen(self.engine, "begin", lambda conn: conn.execute(text("SET LOCAL app.tenant = 'acme'")))
+        self.check_joined(function, ["north acme"])
+
+    def test_the_plain_engine_is_refused_even_if_its_error_is_ignored(self) -> None:
+        def escaping(escape: Any) -> Any:
+            def function(tx: Transaction) -> None:
+                with self.db.engine(tx).begin() as conn:
+                    conn.execute(NOTE, {"note": "joined"})
+                with suppress(Exception):
+                    escape()
+
+            return function
+
+        with self.engine.execution_options(isolation_level="AUTOCOMMIT").connect() as earlier:
+            for escape in self.engine.connect, self.engine.raw_connection, lambda: earlier.execute(NOTE, {"note": "escaped"}):
+                self.check_aborts(escaping(escape), r"no handle.*db\.engine\(tx\)")
+
+    def test_a_session_that_is_left_open_aborts(self) -> None:
+        def function(tx: Transaction) -> None:
+            sessions.append(session := Session(self.db.engine(tx)))
+            session.execute(NOTE, {"note": "a"})
+
+        sessions: list[Session] = []
+        self.check_aborts(function, "commit it or roll it back")
+        sessions[0].invalidate()
+
+    def test_an_engine_that_could_not_join_is_refused(self) -> None:
+        engines: list[Any] = [self.engine.execution_options(stream_results=True), create_engine("sqlite://"), create_async_engine(ENGINE_URL).sync_engine]
+        for engine in engines:
+            self.assertRaisesRegex(TypeError, "what create_engine returned", keelwright.sqlalchemy.Database, self.kw, engine)
+
+    def test_an_asynchronous_engine_joins_and_refuses_in_the_same_way(self) -> None:
+        async def main() -> None:
+            async def function(tx: keelwright.aio.Transaction) -> None:
+                async with AsyncSession(db.engine(tx) if joins else engine) as session, session.begin():
+                    session.add_all([Tally(name=name, n=1) for name in "ab"])
+                    for name in [name async for name in await session.stream_scalars(select(Tally.name))]:
+                        await session.execute(NOTE, {"note": name})
+
+            engine = create_async_engine(ENGINE_URL)
+            async with keelwright.aio.Keelwright() as kw:
+                db, joins = keelwright.sqlalchemy.AsyncDatabase(kw, engine), False
+                with self.assertRaisesRegex(AbortedError, "no handle"):
+                    await kw.run(function)
+                joins = True
+                await kw.run(function, read_your_writes=True)
+            await engine.dispose()
+
+        asyncio.run(main())
+        self.assertEqual(notes(), ["a", "b"])
