@@ -88,6 +88,7 @@ func loadPython(t *testing.T, command ...string) float64 {
 	url := "http://" + ln.Addr().String()
 	ln.Close()
 	app := exec.CommandContext(ctx, command[0], append(command[1:], config.Socket, fmt.Sprint(ln.Addr().(*net.TCPAddr).Port))...)
+	app.Env = append(os.Environ(), "KEELWRIGHT_TEST_DATABASE="+config.Postgres)
 	if err := app.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -20,9 +20,9 @@ from starlette.routing import Route
 
 import keelwright
 import keelwright.aio
+import keelwright.asgi
 import keelwright.httpx
 import keelwright.psycopg
-import keelwright.asgi
 
 # Starlette would give a handler for Exception itself only what has passed all middleware.
 FAILURES = RuntimeError, keelwright.Decline, keelwright.KeelwrightError, psycopg.Error

@@ -28,7 +28,7 @@ import keelwright
 import keelwright.asgi
 import keelwright.httpx
 import keelwright.wsgi
-from keelwright import AbortedError, Decline, Handle, Transaction, joined
+from keelwright import Decline, Handle, Transaction, joined
 
 
 def get(client: httpx.Client, path: str = "/") -> Callable[[Transaction], httpx.Response]:

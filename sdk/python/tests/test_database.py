@@ -61,7 +61,7 @@ class Handles(Case):
     def test_a_batch_cannot_put_one_transactions_statement_in_anothers(self) -> None:
         """A loader runs every caller's lookup in the context of the first. With an ambient pool, all but the first missed their own writes."""
 
-        async def main() -> list[Any]:
+        async def main() -> Any:
             waiting: list[tuple[Handle, asyncio.Future[Any]]] = []
 
             async def load() -> None:
@@ -219,7 +219,7 @@ class Connections(Case):
             seen += list(cursor.execute(query)), [column.name for column in cursor.description or ()], list(conn.cursor().stream(query))
             with conn.cursor("rest", scrollable=True) as rest:
                 rest.itersize = 1
-                seen += rest.execute(query).fetchone(), list(rest), rest.scroll(0, "absolute"), rest.fetchmany(2), rest.fetchall()  # type: ignore[func-returns-value]
+                seen += rest.execute(query).fetchone(), list(rest), rest.scroll(0, "absolute"), rest.fetchmany(2), rest.fetchall()
             conn.execute("DO 'BEGIN RAISE NOTICE ''noted''; END'")
             seen += cursor.execute("COMMIT").statusmessage, cursor.description, conn.info.transaction_status
             conn.execute("INSERT INTO once VALUES (1), (1)")

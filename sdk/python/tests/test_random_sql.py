@@ -46,15 +46,19 @@ class RandomSQL(unittest.TestCase):
     def test_random_sql_gives_the_same_results_or_a_clear_error(self) -> None:
         app, db = Process(self, kwargs={"options": OPTIONS}, reset=reset), self.enterContext(psycopg.connect(URL, autocommit=True))
         self.addCleanup(db.execute, "DROP SCHEMA north, south CASCADE")
-        alike = 0
+        alike, tries = 0, list[list[tuple[str, str]]]()
+
+        def attempt(tx: keelwright.Transaction) -> None:
+            tries.append(perform(seed, app.db.connection(tx)))
+
         for seed in range(SCRIPTS):
             db.execute(RESET)
             before = db.execute(STATE).fetchall()
             want, state = perform(seed, psycopg.connect(URL, options=OPTIONS)), db.execute(STATE).fetchall()
             db.execute(RESET)
-            tries: list[list[tuple[str, str]]] = []
+            tries.clear()
             try:
-                app.kw.run(lambda tx: tries.append(perform(seed, app.db.connection(tx))), read_your_writes=True)
+                app.kw.run(attempt, read_your_writes=True)
             except keelwright.AbortedError:
                 state = before
             got = tries[0] if tries else []

@@ -277,6 +277,8 @@ class Guest:
         return reply.get("text")
 
     async def _run(self, run: Callable[[], Any]) -> Exception | None:
+        if self._loan.over:  # the connection may be somebody else's by now
+            return psycopg.OperationalError("the Keelwright transaction's work at this service has ended")
         handlers = self._notice_handlers[:]
         try:
             for handler in handlers:

@@ -48,7 +48,8 @@ class Admitted:
     def begin(self) -> Scope:
         """Returns the scope for the wrapped handler."""
         if not self._claim():
-            raise self._scope.fail(UsageError("the handler was not run, since its request has been answered, or has run a joined handler already: wrap only the route's own"))
+            why = "the handler was not run, since its request has been answered, or has run a joined handler already: wrap only the route's own"
+            raise self._scope.fail(UsageError(why))
         return self._scope
 
     def end(self, response: Response) -> Message:
@@ -59,7 +60,7 @@ class Admitted:
                 f"{self._request} was answered with status {response.status} by no joined handler, so anything that it did is outside the transaction: "
                 "if the route may join, wrap its handler with @keelwright.joined"
             ))
-        elif not self._scope.ended:
+        elif not self._scope.judged:
             self._scope.close(UsageError("middleware answered while the handler was still running, so that may have got only halfway"))
         self._scope.fields["status"] = response.status  # an error is sent with none, so that no status can let the try go on
         return self._scope.end()

@@ -85,6 +85,8 @@ class _Call:
 
     def answered(self, response: httpx.Response, body: bytes) -> Message:
         if not (receipts := response.headers.pop(RECEIPTS_HEADER, None)):
+            # If this is sent again, it is in search of another worker. A WSGI application cannot close a connection, so its caller does.
+            self._headers["connection"] = "close"
             detail = f"{response.status_code}: {body[:512].decode(errors='replace')}"
             return self._called | {"refusal": response.headers.get(REFUSAL_HEADER), "detail": detail}
         has_body = self._original.method != "HEAD" and response.status_code not in (204, 304)

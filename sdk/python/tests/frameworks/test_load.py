@@ -8,7 +8,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import httpx
 from support import BILLING, Case, Process, execute, joining, notes
 
 import keelwright
@@ -18,15 +17,15 @@ ENDINGS = "commit", "declined", "commit", "bug"
 
 
 class Load(Case):
-    def gunicorn(self, app: str, *options: str) -> None:
+    def gunicorn(self, app: str, workers: int = 2, threads: int = 8) -> None:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        self.check(listener, ["gunicorn", f"--bind=fd://{listener.fileno()}", "--workers=2", "--no-control-socket", *options, f"{app}:app"])
+        self.check(listener, workers, ["gunicorn", f"--bind=fd://{listener.fileno()}", f"--threads={threads}", "--no-control-socket", f"{app}:app"])
 
     def uvicorn(self, app: str) -> None:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        self.check(listener, ["uvicorn", f"--fd={listener.fileno()}", "--workers=2", f"{app}:app"])
+        self.check(listener, 2, ["uvicorn", f"--fd={listener.fileno()}", f"{app}:app"])
 
-    def check(self, listener: socket.socket, server: list[str]) -> None:
+    def check(self, listener: socket.socket, processes: int, server: list[str]) -> None:
         def book(order: int) -> str:
             def function(tx: keelwright.Transaction) -> None:
                 desk.write(tx, name)
@@ -47,13 +46,14 @@ class Load(Case):
         self.addCleanup(execute, "DROP TABLE tallies")
         env = os.environ | {"KEELWRIGHT_AGENT": BILLING}
         process = self.enterContext(subprocess.Popen(
-            [sys.executable, "-B", "-m", *server], cwd=Path(__file__).parent, env=env, pass_fds=[listener.fileno()], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            [sys.executable, "-B", "-m", *server, f"--workers={processes}"],
+            cwd=Path(__file__).parent, env=env, pass_fds=[listener.fileno()], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
         ))
         self.addCleanup(process.terminate)
         desk, client, workers = Process(self, max_size=CLIENTS), self.client(listener.getsockname()[1]), set[int]()
 
-        plain, give_up = [], time.monotonic() + 60
-        while len(set(plain)) < 2 and time.monotonic() < give_up:  # until both workers have served a request with no ticket
+        plain, give_up = list[int](), time.monotonic() + 60
+        while len(set(plain)) < processes and time.monotonic() < give_up:  # until each worker has served a request with no ticket
             plain.append(client.post("/tallies/plain", headers={"Connection": "close"}, timeout=60).raise_for_status().json()["pid"])
 
         with ThreadPoolExecutor(CLIENTS) as clients:
@@ -62,16 +62,16 @@ class Load(Case):
         committed = [f"{order:03}" for order in range(0, ORDERS, 2)]
         self.assertEqual(notes(), committed)
         self.assertEqual(execute("SELECT * FROM tallies ORDER BY name"), [*((name, 2) for name in committed), ("plain", len(plain))])
-        self.assertEqual(len(workers), 2)
+        self.assertEqual(len(workers), processes)
 
     def test_flask_with_psycopg(self) -> None:
-        self.gunicorn("flask_psycopg", "--threads=8")
-
-    def test_flask_with_psycopg_and_one_thread_in_each_worker(self) -> None:
         self.gunicorn("flask_psycopg")
 
+    def test_flask_with_psycopg_votes_while_its_only_thread_serves_another_request(self) -> None:
+        self.gunicorn("flask_psycopg", workers=1, threads=1)
+
     def test_flask_with_sqlalchemy(self) -> None:
-        self.gunicorn("flask_orm", "--threads=8")
+        self.gunicorn("flask_orm")
 
     def test_fastapi_with_psycopg(self) -> None:
         self.uvicorn("fastapi_psycopg")
