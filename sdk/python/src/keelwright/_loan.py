@@ -135,6 +135,8 @@ class Loan:
         try:
             await settled(cursor.execute(statements))
         except psycopg.Error as error:
+            if not error.sqlstate:  # so nobody knows what the server has done
+                raise
             self.last_error = error
             return self.ran(error)
         values: list[bytes | None] = []
