@@ -176,7 +176,7 @@ class Connections(Case):
         def function(tx: Transaction) -> None:
             conn = self.vessel.open(tx, autocommit=True)
             running = threads.submit(conn.execute, "SELECT pg_sleep(1)")
-            while not execute("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND pid = %s", conn.info.backend_pid) and not running.done():
+            while not execute("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND pid = %s", conn.info.backend_pid) and not running.done():
                 time.sleep(0.001)
 
         self.check_aborts(function, "query in progress")
@@ -292,7 +292,7 @@ class Connections(Case):
             with app.pool.connection() as conn:
                 return [conn.autocommit, conn.prepare_threshold, conn.info.backend_pid, conn.execute(settings).fetchall()]
 
-        settings = "SELECT name, setting FROM pg_settings WHERE source = 'session'"
+        settings = "SELECT name, setting FROM pg_settings WHERE name NOT LIKE 'plpgsql.%'"  # those appear once it is loaded
         app = Process(self, max_size=1)
         before = state()
         self.check_joined(lambda tx: app.write(tx, "a"), ["a"], app.kw)
