@@ -12,6 +12,7 @@ FROM scratch
 COPY --from=build /keelwright /keelwright
 USER 65532:65532
 ENV PATH=/ KEELWRIGHT_PROFILE=/var/lib/keelwright/acceptor.toml
-EXPOSE 7400/udp 7400/tcp 7401/tcp
+EXPOSE 7400/udp 7400/tcp
 ENTRYPOINT ["/keelwright"]
-CMD ["serve", "--metrics", ":7401", "--json"]
+# The port of the metrics asks for no credential. For a scraper elsewhere, give a command with an address that only it can reach.
+CMD ["serve", "--metrics", "127.0.0.1:7401", "--json"]

@@ -1,4 +1,4 @@
-# The least that Prometheus needs. Each acceptor runs with `--metrics :7401`.
+# The least that Prometheus needs. Each acceptor runs with `--metrics` and its own private address, such as 10.0.0.1:7401.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

@@ -47,6 +47,9 @@ func (f *caFlags) load() (*pki.CA, error) {
 	return pki.ImportCA(chain, key)
 }
 
+// lifetimeFlag adds --valid-for, which is also a flag of init. It bounds the use of a key whose theft nobody has noticed, and costs
+// a commit nothing. It is off because expiry goes by each machine's wall clock, and a service that is shut out keeps its locks,
+// while revoking needs no clock. Turn it on once rotation is automatic and monitored. See journal/operator-defaults.md.
 func lifetimeFlag(cmd *cobra.Command, validFor *time.Duration) {
 	cmd.Flags().DurationVar(validFor, "valid-for", 0, "how long the credential lasts, such as 2160h; by default as the authority's valid_for says")
 }

@@ -33,8 +33,10 @@ func TestChartLintsAndRefusesMistakes(t *testing.T) {
 		leastValues + "--set groupSize=4":       "groupSize",
 		leastValues + "--set replicas=5":        "replicas",
 		leastValues + "--set zones={east,west}": "fewer than three zones",
-		leastValues + "--set certManager.enabled=true": "needs issuerRef.name",
-		exampleValues + "--set console.url=http://ops": "console.url must be",
+		leastValues + "--set certManager.enabled=true":           "needs issuerRef.name",
+		exampleValues + "--set certManager.idsAreReserved=false": "for any namespace",
+		exampleValues + "--set-json networkPolicy.console=[]":    "select the controller's pods",
+		exampleValues + "--set console.url=http://ops":           "console.url must be",
 	} {
 		if _, err := helm("template kw", flags); err == nil || !strings.Contains(strings.SplitN(err.Error(), "\n", 2)[1], want) {
 			t.Errorf("with %q: %v, want an error that says %q", flags, err, want)
@@ -48,7 +50,7 @@ func TestChartLintsAndRefusesMistakes(t *testing.T) {
 
 func TestChartKeepsKeysAndMembersApart(t *testing.T) {
 	t.Parallel()
-	objects := render(t, exampleValues+"--set-json networkPolicy.metrics=[] --set-json networkPolicy.clients=[] --set-json networkPolicy.console=[]")
+	objects := render(t, exampleValues+"--set-json networkPolicy.metrics=[] --set-json networkPolicy.clients=[] --set-json networkPolicy.console=[] --set console.ingress.enabled=false")
 	selected := func(selector map[string]any) (pods, zones []string) {
 		for _, o := range objects {
 			pod, matches := o.Spec.Template, true
@@ -119,7 +121,7 @@ func TestChartsPodsCommitGrowAndLoseAVolume(t *testing.T) {
 	k := newKubelet(t, slices.Concat(render(t, exampleValues+"--set certManager.enabled=false"), validate(t, []byte(deployed("helm/examples/sidecar.yaml")))))
 	k.ok("init c --services yard --acceptors " + k.group(0))
 	k.ok("issue admin console --authority c/authority.toml")
-	k.ok("issue client yard --authority c/authority.toml")
+	k.ok("issue client yard yard --authority c/authority.toml")
 	pods := map[int]*exec.Cmd{}
 	startAcceptors := func(ids ...int) {
 		for _, id := range ids {

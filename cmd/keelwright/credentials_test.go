@@ -95,6 +95,8 @@ func TestEveryCredentialIsExchangedWhileItRuns(t *testing.T) {
 		}
 	}
 
+	s.fails("issue client quotes"+authority, "list the services that it may address")
+	s.fails("issue client quotes yard --any-service"+authority, "nothing was issued")
 	s.ok("issue client quotes yard --valid-for 1h -o quotes.toml" + authority)
 	must(s.dial("quotes.toml").Commit(s.ctx, op("yard", "")))
 	s.fails("revoke client/nobody"+authority, "is not a holder")

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -102,6 +103,46 @@ func TestProbesAndMetricsOfPods(t *testing.T) {
 	}
 	if strings.Contains(metrics, "nobody") {
 		t.Error("a client has added a label of its choosing")
+	}
+}
+
+// A disruption budget lets the next member go when all are ready, and that one's disk may be lost too.
+func TestAPodIsNotReadyUntilItsDiskIsRefilled(t *testing.T) {
+	s := newShell(t)
+	s.found(3)
+	urls, pods := make([]string, 3), make([]*exec.Cmd, 3)
+	allReady := func() {
+		for _, url := range urls {
+			s.get(url+"/readyz", http.StatusOK)
+		}
+	}
+	for id := range pods {
+		urls[id], pods[id] = s.pod(id)
+	}
+	allReady()
+	defer s.participate("c/services/yard.toml", nil)()
+	s.eventually("status -p c/admin.toml", "0, 1, 2")
+	must(s.dial("c/client.toml").Commit(s.ctx, op("yard", "")))
+
+	// With member 2 away, member 1 serves, but cannot close the epochs in which it has forgotten its votes.
+	s.terminate(pods[1])
+	s.terminate(pods[2])
+	if err := os.RemoveAll(filepath.Join(s.dir, "volume-1")); err != nil {
+		t.Fatal(err)
+	}
+	urls[1], _ = s.pod(1)
+	s.get(urls[1]+"/readyz", http.StatusServiceUnavailable, "lists of outcomes are missing")
+	urls[2], _ = s.pod(2)
+	allReady()
+}
+
+// Neither says who can reach the machine, and the port asks for no credential.
+func TestTheImageAndTheUnitServeMetricsOnlyOnLoopback(t *testing.T) {
+	for _, file := range []string{"Dockerfile", "keelwright.service", "../scripts/release"} {
+		addresses := regexp.MustCompile(`[\d.]*:7401`).FindAllString(deployed(file), -1)
+		if len(addresses) == 0 || slices.ContainsFunc(addresses, func(a string) bool { return a != "127.0.0.1:7401" }) {
+			t.Errorf("%s serves metrics at %q", file, addresses)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -86,6 +87,12 @@ func TestEveryMachineIsExchangedWhileItRuns(t *testing.T) {
 	s.interrupt("retire c --group 0", "closing")
 	s.ok(status, "retiring")
 	s.ok("retire c --group 0", "safe to switch off")
+	ledger := s.ok("credentials --authority c/authority.toml")
+	for id, want := range map[int]bool{0: true, 1: true, 2: true, 16: false} {
+		if revoked := regexp.MustCompile(fmt.Sprintf(`acceptor/acceptor-%d .*revoked`, id)).MatchString(ledger); revoked != want {
+			t.Errorf("after group 0 has retired, acceptor %d's key is revoked: %v\n%s", id, revoked, ledger)
+		}
+	}
 	for id := range 3 {
 		s.terminate(machines[id])
 		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprint("c/acceptor-", id))); err != nil {

@@ -74,6 +74,7 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 	flags.DurationVar(&settings.Retention, "retention", config.DefaultRetention, "how long outcomes can be looked up")
 	flags.DurationVar(&settings.VoteDeadline, "vote-deadline", config.DefaultVoteDeadline, "how long a service has to vote")
 
+	// See lifetimeFlag for why this is off.
 	flags.DurationVar(&validFor, "valid-for", 0, "how long credentials last; by default as long as the CA, which for a generated one is for ever")
 	own.register(cmd)
 	jsonFlag(cmd, &asJSON)
@@ -89,7 +90,7 @@ func printFounded(w io.Writer, l listing, services []string) {
 	for _, name := range services {
 		t.row("  "+l.Services[name], "for the "+name+" service's keelwright.Serve")
 	}
-	t.row("  "+l.Client, "for keelwright.Dial")
+	t.row("  "+l.Client, "for a first keelwright.Dial; it may address any service, so issue each application its own")
 	t.row("  "+l.Admin, "for keelwright status and keelwright tx")
 	t.row("  "+l.Authority, "for keelwright issue, rotate and revoke; keep it off those machines")
 	t.Flush()

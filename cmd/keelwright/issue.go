@@ -14,17 +14,19 @@ func issueCommand() *cobra.Command {
 	var (
 		authorityPath string
 		order         provision.Order
+		anyService    bool
 		asJSON        bool
 	)
 	cmd := &cobra.Command{
-		Use:   "issue (service NAME... | client NAME [SERVICE...] | admin NAME)",
+		Use:   "issue (service NAME... | client NAME SERVICE... | admin NAME)",
 		Short: "Issue a credential for a further service, client or admin",
 		Long: `Issue a profile: one file with the cluster's addresses and a new credential.
 
 A service's profile votes for the services that it names, and for no other. A client's may
-address those that it names, or all if it names none. No acceptor needs restarting: they
-trust whatever the cluster's authority has signed, and know a new service once it connects. They
-then remember it, until its credential is revoked and they restart.`,
+address only those that it names. Give each application a client's name of its own.
+
+No acceptor needs restarting: they trust whatever the cluster's authority has signed, and know a
+new service once it connects. They then remember it, until its credential is revoked and they restart.`,
 		Example: `  keelwright issue service reefer --authority prod/authority.toml
   keelwright issue client quotes vessel billing --authority prod/authority.toml
   keelwright issue admin on-call --authority prod/authority.toml --out on-call.toml`,
@@ -33,6 +35,9 @@ then remember it, until its credential is revoked and they restart.`,
 				return errors.New("say what to issue, such as `keelwright issue service reefer` (see `keelwright issue --help`)")
 			}
 			order.Role, order.Names = args[0], args[1:]
+			if namesNone := order.Role == "client" && len(order.Names) == 1; namesNone != anyService {
+				return errors.New("nothing was issued: after a client's name, list the services that it may address, or else give --any-service")
+			}
 			p, path, err := provision.Issue(cmd.Context(), authorityPath, order)
 			if errors.Is(err, fs.ErrExist) {
 				return fmt.Errorf("%s exists, and is never overwritten: choose another file with --out, or see `keelwright rotate`", path)
@@ -49,6 +54,9 @@ then remember it, until its credential is revoked and they restart.`,
 	}
 	authorityFlag(cmd, &authorityPath)
 	lifetimeFlag(cmd, &order.ValidFor)
+	// --any-service saves a new credential when a client comes to use another service; that was not measured. It is off because
+	// a stolen key could then change every service's data. Turn it on for a gateway or a tool. See journal/operator-defaults.md.
+	cmd.Flags().BoolVar(&anyService, "any-service", false, "let a client address every service, including those that are added later")
 	cmd.Flags().StringVarP(&order.Path, "out", "o", "", "the `FILE` to write; by default in services/, clients/ or admins/ beside the authority")
 	jsonFlag(cmd, &asJSON)
 	return cmd

@@ -21,6 +21,7 @@ func retireCommand() *cobra.Command {
 
 The group takes no new transactions, finishes those that it has, and copies its outcomes to a
 younger group, which answers for it from then on. So to retire the youngest, first add a group.
+The keys of the members that have confirmed the retirement are then revoked.
 
 The command exits with status 0 only when the machines are safe to switch off. Interrupting it
 does not stop the retirement; run it again to see how far that has got.`,

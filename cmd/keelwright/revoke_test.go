@@ -65,7 +65,7 @@ func TestAnOldCopyOfTheAuthorityCannotUndoARevocation(t *testing.T) {
 			s := newShell(t)
 			s.found(3)
 			for _, client := range []string{"stolen", "one", "two"} {
-				s.ok("issue client " + client + " -o " + client + ".toml --authority c/authority.toml")
+				s.ok("issue client " + client + " --any-service -o " + client + ".toml --authority c/authority.toml")
 			}
 			s.copyFile("c/authority.toml", "old/authority.toml")
 			s.copyFile("c/client.toml", "old/client.toml")
@@ -104,7 +104,7 @@ func TestAnAcceptorWithAnOldCopysListStillLearnsOfARevocation(t *testing.T) {
 	s := newShell(t)
 	s.found(3)
 	for _, client := range []string{"stolen", "one", "two"} {
-		s.ok("issue client " + client + " -o " + client + ".toml --authority c/authority.toml")
+		s.ok("issue client " + client + " --any-service -o " + client + ".toml --authority c/authority.toml")
 	}
 	s.copyFile("c/authority.toml", "old/authority.toml")
 	s.copyFile("c/acceptor-2/acceptor.toml", "old/acceptor.toml")
@@ -139,7 +139,7 @@ func TestARevocationOutlastsAReturnToAnEarlierCA(t *testing.T) {
 	s.companyCA()
 	s.ok("init c --services yard --ca-cert chain.pem --ca-key key.pem --acceptors " + strings.Join(must(localcluster.FreeAddresses(3)), ","))
 	const authority = " --authority c/authority.toml"
-	s.ok("issue client stolen -o stolen.toml" + authority)
+	s.ok("issue client stolen --any-service -o stolen.toml" + authority)
 	s.serveThree()
 	defer s.participate("c/services/yard.toml", nil)()
 	s.eventually("status -p c/admin.toml", "0, 1, 2")
@@ -169,7 +169,7 @@ func TestARevocationOutlastsAReturnToAnEarlierCA(t *testing.T) {
 func TestRevokingAHolderFromAnOldFolderDoesNotClaimTooMuch(t *testing.T) {
 	c := newFleet(t, 1)
 	defer c.participate("yard.toml", nil)()
-	c.ok("issue client quotes --authority c/authority.toml")
+	c.ok("issue client quotes --any-service --authority c/authority.toml")
 	if err := os.MkdirAll(filepath.Join(c.dir, "backup"), 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -202,10 +202,10 @@ func TestRevokingAHolderShutsOutKeysThatThisCopyNeverIssued(t *testing.T) {
 	s.serveThree()
 	defer s.participate("c/services/yard.toml", nil)()
 	s.eventually("status -p c/admin.toml", "0, 1, 2")
-	s.ok("issue client quotes -o quotes.toml --authority c/authority.toml")
+	s.ok("issue client quotes --any-service -o quotes.toml --authority c/authority.toml")
 	s.copyFile("c/authority.toml", "old/authority.toml")
 	s.ok("rotate quotes.toml --authority c/authority.toml")
-	s.ok("issue client rates -o rates.toml --authority c/authority.toml")
+	s.ok("issue client rates --any-service -o rates.toml --authority c/authority.toml")
 
 	s.fails("revoke client/rates --authority old/authority.toml", "is not a holder")
 	s.ok("revoke client/quotes client/rates --force --authority old/authority.toml", "saved by acceptors 0, 1, 2")
@@ -243,7 +243,7 @@ func TestTheLateEndOfARotationUndoesNoRevocation(t *testing.T) {
 	s.eventually("rotate-ca"+authority, "both are trusted")
 	s.ok("rotate c/acceptor-0/acceptor.toml c/admin.toml" + authority)
 	for _, client := range []string{"stolen", "other", "honest"} {
-		s.ok("issue client " + client + " -o " + client + ".toml" + authority)
+		s.ok("issue client " + client + " --any-service -o " + client + ".toml" + authority)
 	}
 	late := must(config.LoadAuthority(filepath.Join(s.dir, "c/authority.toml")))
 	if err := errors.Join(late.FinishRotation(), late.Revoke(late.CurrentTerms("client/other")...), late.Save(filepath.Join(s.dir, "late/authority.toml"))); err != nil {

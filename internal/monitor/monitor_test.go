@@ -28,6 +28,8 @@ func TestProbes(t *testing.T) {
 		"serving":        {admin.Status{Serving: true, Disk: admin.DiskOK}, nil, true, true},
 		"rejoined":       {admin.Status{Serving: true, Disk: admin.DiskLost}, nil, true, true},
 		"just restarted": {admin.Status{Serving: true, Disk: admin.DiskJoining}, nil, true, false},
+		"refilling":      {admin.Status{Serving: true, Disk: admin.DiskLost, MissingLists: 3}, nil, true, false},
+		"catching up":    {admin.Status{Serving: true, Disk: admin.DiskOK, MissingLists: 1}, nil, true, false},
 		"alone":          {admin.Status{Disk: admin.DiskOK}, nil, true, false},
 		"disk failed":    {admin.Status{Disk: "write /secret/path: input/output error"}, nil, true, false},
 		"wedged":         {admin.Status{}, context.DeadlineExceeded, false, false},

@@ -79,7 +79,7 @@ func interruptedReplacement(r *rig) {
 		wait()
 	} else {
 		old.mayExit.Store(false)
-		r.mustRun("issue", "client", "spare", "--authority", "cluster/authority.toml", "--out", "spare.toml")
+		r.mustRun("issue", "client", "spare", "--any-service", "--authority", "cluster/authority.toml", "--out", "spare.toml")
 		r.run("revoke", "client/spare", "--authority", "cluster/authority.toml")
 		if _, err := r.run(args...); err == nil || old.exited() {
 			panic(abandon{errors.New("a machine that was serving has been replaced")})

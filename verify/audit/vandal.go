@@ -54,7 +54,7 @@ func (c *client) vandalize(ctx context.Context) {
 
 // vandalism lets the vandal loose with all well, with F acceptors away, and through a restart.
 func vandalism(r *rig) {
-	r.mustRun("issue", "client", vandal, "--authority", "cluster/authority.toml", "--out", vandalProfile)
+	r.mustRun("issue", "client", vandal, "--any-service", "--authority", "cluster/authority.toml", "--out", vandalProfile)
 	r.start(vandal)
 	r.sleep(25, 26)
 	pivot := r.anyOf(r.acceptors)

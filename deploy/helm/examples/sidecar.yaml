@@ -1,6 +1,6 @@
 # A service in any language, with the agent beside it. See docs/guides/kubernetes.md.
 #
-#   keelwright issue client yard --authority prod/authority.toml
+#   keelwright issue client yard vessel yard --authority prod/authority.toml
 #   kubectl create secret generic yard-keelwright \
 #       --from-file=service.toml=prod/services/yard.toml --from-file=client.toml=prod/clients/yard.toml
 #   kubectl create secret generic yard-database --from-literal=url=postgres://yard:PASSWORD@db/yard

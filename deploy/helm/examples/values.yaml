@@ -8,10 +8,15 @@ certManager:
   issuerRef: {name: corporate, kind: ClusterIssuer}
   trustDomain: example.com
   cluster: "0123456789abcdef"
+  idsAreReserved: true # only once an approval policy does that
   bundleConfigMap: corporate-roots
 console:
   enabled: true
   url: https://ops.example.com/keelwright/
   ingress:
-    className: nginx
+    className: traefik
     tlsSecret: ops-example-com
+networkPolicy:
+  console:
+    - namespaceSelector:
+        matchLabels: {kubernetes.io/metadata.name: traefik}

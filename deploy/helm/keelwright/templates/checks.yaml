@@ -13,8 +13,15 @@
 {{- if and .enabled (not (and .issuerRef.name .trustDomain .cluster)) }}
 {{- fail "certManager needs issuerRef.name, trustDomain and cluster: `keelwright trust-issuer` prints the last two" }}
 {{- end }}
+{{- if and .enabled (not .idsAreReserved) }}
+{{- fail "by default cert-manager would sign an acceptor's certificate for any namespace, whose pods could then decide transactions: reserve this cluster's SPIFFE IDs as docs/guides/kubernetes.md says, and then set certManager.idsAreReserved=true" }}
+{{- end }}
 {{- end }}
 
 {{- if and .Values.console.enabled (not (hasPrefix "https://" .Values.console.url)) }}
 {{- fail "console.url must be the address that browsers will use, such as https://ops.example.com/keelwright/" }}
+{{- end }}
+
+{{- if and .Values.console.enabled .Values.console.ingress.enabled .Values.networkPolicy.enabled (not .Values.networkPolicy.console) }}
+{{- fail "the network policy would keep the ingress controller from the console: select the controller's pods in networkPolicy.console" }}
 {{- end }}
