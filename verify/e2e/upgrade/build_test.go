@@ -15,7 +15,7 @@ const released = "28b0bb78"
 
 const root, appPackage = "../../..", "verify/e2e/upgrade/app"
 
-// A build is a directory that has one commit's keelwright and app.
+// A build is a directory that has one commit's keelwright, app and library.
 type build string
 
 func (b build) program(name string) string { return filepath.Join(string(b), name) }
@@ -23,8 +23,8 @@ func (b build) program(name string) string { return filepath.Join(string(b), nam
 // compile leaves out the race detector, which would only check the earlier commit again, and slowly.
 func compile(t *testing.T, source, version string) build {
 	dir := t.TempDir()
-	command(t, source, "go", "build", "-buildvcs=false", "-o", dir,
-		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version="+version, "./cmd/keelwright", "./"+appPackage)
+	command(t, source, "go", "build", "-buildvcs=false", "-tags="+version, "-o", dir,
+		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version="+version, "./cmd/keelwright", "./"+appPackage, "./"+appPackage+"/testdata/library")
 	return build(dir)
 }
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -33,9 +32,9 @@ func TestRegenerateFixtures(t *testing.T) {
 	}
 	for i, commit := range shortIDs {
 		t.Run(commit, func(t *testing.T) {
-			services, tags, bin, out := order.Services, "-tags=", t.TempDir(), t.TempDir()
+			services, tags, bin, out := order.Services[:4], "-tags=", t.TempDir(), t.TempDir()
 			if i > 0 {
-				services, tags = slices.DeleteFunc(slices.Clone(services), func(s string) bool { return s == "reserve" }), "-tags=early"
+				services, tags = services[:3], "-tags=early"
 			}
 			command(t, checkOut(t, commit, appPackage), "go", "build", "-buildvcs=false", tags, "-o", bin, "./cmd/keelwright", "./"+appPackage+"/writer")
 			f := newFleet(t)

@@ -47,7 +47,7 @@ func newFleet(t *testing.T) *fleet {
 	must(t, err)
 	f := &fleet{T: t, Folder: provision.Folder(dir + "/cluster"), databases: map[string]*sql.DB{}, processes: map[string]*subprocess.Process{}}
 	f.places, f.servers = map[string]string{"embedded": dir + "/embedded"}, map[string]localdb.Address{}
-	for kind, services := range map[localdb.Kind][]string{localdb.Postgres: {"postgres", "reserve"}, localdb.MariaDB: {"mariadb"}} {
+	for kind, services := range map[localdb.Kind][]string{localdb.Postgres: {"postgres", "reserve", "agent"}, localdb.MariaDB: {"mariadb"}} {
 		server, err := localdb.New(kind)
 		must(t, err)
 		t.Cleanup(func() { server.Close() })
@@ -106,6 +106,8 @@ func (f *fleet) start(name string, b build, stalls bool) {
 		cmd = exec.Command(b.program("keelwright"), "serve", "--profile", f.Join(name, "acceptor.toml"))
 	case "client":
 		cmd = exec.Command(b.program("app"), "client", f.Client(), f.Join(name+".sock"))
+	case "agent":
+		cmd = exec.Command(b.program("library"), b.program("keelwright"), f.Service(kind), f.Join("agent.sock"), f.places[kind])
 	default:
 		cmd = exec.Command(b.program("app"), "service", f.Service(kind), kind, f.places[kind])
 	}

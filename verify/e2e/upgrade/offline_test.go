@@ -66,11 +66,11 @@ func TestTheStoresOfEarlierBuildsAreUpgradedWhole(t *testing.T) {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			x, b := unpack(t, commit), newBook(newFleet(t))
-			services := []string{"embedded", "postgres", "mariadb", "reserve"}
+			services := order.Services[:4]
 			if x.read("drained/reserve.sql") == "" {
 				services = services[:3]
-				b.createOrders("reserve")
 			}
+			b.createOrders(order.Services[len(services):]...)
 			for _, service := range services {
 				b.load(x, "held", service)
 				b.wantRefusal(current.upgradeStore(service, b.places[service]), "not drained")
@@ -192,7 +192,7 @@ func (b *book) checkEarlier(written []order.Written) {
 		if outcome, err := client.Lookup(ctx, id); outcome != keelwright.Expired {
 			b.Errorf("the new cluster says that the old one's commit %v is %v: %v", id, outcome, err)
 		}
-		got, err := client.Await(ctx, id, order.Services...)
+		got, err := client.Await(ctx, id, slices.Collect(maps.Keys(w.Tokens))...)
 		if w.Order.KeptAt == "" || w.Order.InSteps { // the services keep no results of those
 			if !errors.Is(err, keelwright.ErrExpired) {
 				b.Errorf("awaiting %+v: %v", w.Order, err)

@@ -19,7 +19,7 @@ import (
 
 var (
 	acceptors = []string{"acceptor-0", "acceptor-1", "acceptor-2"}
-	users     = []string{"client-0", "postgres-0", "reserve-0", "mariadb-0", "embedded-0", "postgres-1", "reserve-1", "mariadb-1", "client-1"}
+	users     = []string{"client-0", "postgres-0", "reserve-0", "mariadb-0", "embedded-0", "agent-0", "postgres-1", "reserve-1", "mariadb-1", "client-1"}
 )
 
 // The two orders between them have each build of an acceptor, a client and a replica meet both builds of the others.
@@ -61,6 +61,7 @@ func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 }
 
 // leaveHeld has every store hold parts that only the new build will finish: of commits, each with a key, and of an abort.
+// The agent cannot be made to, and holds only what it has in flight when it is killed.
 func (b *book) leaveHeld() {
 	b.place(order.Order{Ref: "before", KeptAt: "embedded"})
 	for i, service := range order.Services {
@@ -70,7 +71,7 @@ func (b *book) leaveHeld() {
 	b.place(order.Order{Ref: "held-declined", KeptAt: "embedded", DeclinedBy: "embedded", Stalls: true})
 	for service := range b.databases {
 		for ref := range b.rows(service) {
-			if strings.HasPrefix(ref, "held-") {
+			if strings.HasPrefix(ref, "held-") && service != "agent" {
 				b.Fatalf("%s has applied %s, which it was to leave held", service, ref)
 			}
 		}

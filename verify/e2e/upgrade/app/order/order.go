@@ -7,8 +7,8 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// Services are the services of every order. Each is named for its kind of store.
-var Services = []string{"embedded", "postgres", "reserve", "mariadb"}
+// Services are the services of every order. Each is named for its kind of store, and the agent keeps the last one's records in PostgreSQL.
+var Services = []string{"embedded", "postgres", "mariadb", "reserve", "agent"}
 
 // StallVariable is an environment variable that names a directory. A client lists there the transactions of the
 // orders that stall, and a service that has the variable fails to apply their outcomes, so they stay held.

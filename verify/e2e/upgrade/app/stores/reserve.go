@@ -13,7 +13,7 @@ func openReserve(ctx context.Context, place string, report Report) (Store, error
 	rows := &reserve.Rows{Table: "orders", Columns: []string{"ref", "token"}}
 	stock := &reserve.Counter{Table: "stock", Column: "free", Key: []string{"id"}}
 	return reserve.Open(ctx, place, func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
-		return report.handle(req, func(ref, token string) error {
+		return report.Handle(req, func(ref, token string) error {
 			hold.Take(stock, 1, 1)
 			hold.Insert(rows, ref, token)
 			return nil

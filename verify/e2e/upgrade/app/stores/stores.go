@@ -23,26 +23,26 @@ type Store interface {
 // A Report is told the token of each part that is prepared.
 type Report func(req keelwright.Request, token []byte) error
 
-// Open opens a store whose kind is one of [order.Services].
+// Open opens a store whose kind is one of [order.Services], but not the agent's.
 func Open(ctx context.Context, kind, place string, report Report) (Store, error) {
 	switch kind {
 	case "embedded":
 		return embedded.Open(place, func(_ context.Context, tx *embedded.Tx, req keelwright.Request) error {
-			return report.handle(req, func(ref, token string) error {
+			return report.Handle(req, func(ref, token string) error {
 				tx.Record([]byte(ref + " " + token))
 				return errors.Join(tx.Put(ref, []byte(token)), tx.Add("orders", 1))
 			})
 		})
 	case "postgres":
 		return postgres.Open(ctx, place, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
-			return report.handle(req, func(ref, token string) error {
+			return report.Handle(req, func(ref, token string) error {
 				_, err := tx.Exec(ctx, `INSERT INTO orders VALUES ($1, $2)`, ref, token)
 				return err
 			})
 		})
 	case "mariadb":
 		return mysql.Open(ctx, place, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
-			return report.handle(req, func(ref, token string) error {
+			return report.Handle(req, func(ref, token string) error {
 				_, err := tx.ExecContext(ctx, `INSERT INTO orders VALUES (?, ?)`, ref, token)
 				return err
 			})
@@ -51,8 +51,8 @@ func Open(ctx context.Context, kind, place string, report Report) (Store, error)
 	return openReserve(ctx, place, report)
 }
 
-// handle makes up a new token each time, so that a part which is applied twice, or prepared again, shows.
-func (report Report) handle(req keelwright.Request, add func(ref, token string) error) error {
+// Handle makes up a new token each time, so that a part which is applied twice, or prepared again, shows.
+func (report Report) Handle(req keelwright.Request, add func(ref, token string) error) error {
 	var o order.Order
 	if err := json.Unmarshal(req.Payload, &o); err != nil {
 		return err

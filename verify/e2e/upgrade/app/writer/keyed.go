@@ -12,7 +12,8 @@ func setResult(req keelwright.Request, token []byte) error {
 	return nil
 }
 
-func place(client *keelwright.Client, o *order.Order, _ []string) (keelwright.ID, error) {
+func place(client *keelwright.Client, o *order.Order, services []string) (keelwright.ID, error) {
+	order.Services = services
 	result, err := o.Place(ctx, client)
 	return result.ID, err
 }
