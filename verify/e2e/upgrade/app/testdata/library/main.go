@@ -9,10 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"os/exec"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
@@ -23,6 +25,11 @@ import (
 func main() {
 	signal.Ignore(syscall.SIGTERM) // the agent gets it too, and this ends when that has
 	socket, database := os.Args[3], os.Args[4]
+	// A kill returns when this program has ended, and the last one's agent may outlive that by a moment.
+	for conn, err := net.Dial("unix", socket); err == nil; conn, err = net.Dial("unix", socket) {
+		conn.Close()
+		time.Sleep(10 * time.Millisecond)
+	}
 	cmd := exec.Command(os.Args[1], "agent", "--service", os.Args[2], "--socket", socket, "--postgres", database)
 	cmd.Stderr = os.Stderr
 	agent, err := subprocess.Start(cmd, subprocess.Options{ShareGroup: true})
