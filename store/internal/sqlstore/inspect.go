@@ -111,14 +111,19 @@ func (in *Inspector) Ask(ctx context.Context, q Question) (Finding, error) {
 func (in *Inspector) run() {
 	for batch := in.next(); len(batch) > 0; batch = in.next() {
 		slices.SortFunc(batch, func(a, b *inquiry) int { return bytes.Compare(Key(a.Part), Key(b.Part)) })
-		questions := make([]Question, len(batch))
-		for i, q := range batch {
-			questions[i] = q.Question
+		var questions []Question
+		for _, q := range batch {
+			questions = append(questions, q.Question)
 		}
+		questions = slices.Compact(questions)
 		ctx, cancel := Bound(context.Background())
 		findings, err := in.inspect(ctx, questions)
 		cancel()
-		for i, q := range batch {
+		i := 0
+		for _, q := range batch {
+			if q.Question != questions[i] {
+				i++
+			}
 			if q.err = err; err == nil {
 				q.finding = findings[i]
 			}
@@ -127,16 +132,16 @@ func (in *Inspector) run() {
 	}
 }
 
-// next takes from the queue the first question about each part.
+// next takes from the queue the first question about each part, and all that are the same as that.
 func (in *Inspector) next() (batch []*inquiry) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	taken := map[keelwright.Part]bool{}
+	taken := map[keelwright.Part]Question{}
 	in.queue = slices.DeleteFunc(in.queue, func(q *inquiry) bool {
-		if taken[q.Part] {
+		if first, ok := taken[q.Part]; ok && first != q.Question {
 			return false
 		}
-		taken[q.Part], batch = true, append(batch, q)
+		taken[q.Part], batch = q.Question, append(batch, q)
 		<-in.room
 		return true
 	})

@@ -23,10 +23,10 @@ func TestCallersShareAnInspectionThatBeganAfterTheyAsked(t *testing.T) {
 			return findings, nil
 		})
 		var callers sync.WaitGroup
-		ask := func(n byte) {
+		ask := func(n byte, veto bool) {
 			callers.Go(func() {
 				part := keelwright.Part{Tx: keelwright.ID{^n}}
-				if found, err := in.Ask(t.Context(), Question{Part: part}); err != nil || found.Name != part.Tx.String() {
+				if found, err := in.Ask(t.Context(), Question{Part: part, Veto: veto}); err != nil || found.Name != part.Tx.String() {
 					t.Errorf("asked about %v, it got %+v, %v", part, found, err)
 				}
 			})
@@ -34,9 +34,12 @@ func TestCallersShareAnInspectionThatBeganAfterTheyAsked(t *testing.T) {
 		}
 		const latecomers = 100
 		for n := range byte(1 + latecomers) {
-			ask(n)
+			ask(n, false)
 		}
-		ask(1) // a second question about one part waits its turn
+		for range 50 { // those who ask the same share one answer
+			ask(1, false)
+		}
+		ask(1, true) // another question about that part waits its turn
 		close(proceed)
 		callers.Wait()
 		if want := []int{1, latecomers, 1}; !slices.Equal(sizes, want) {
