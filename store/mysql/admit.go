@@ -93,5 +93,5 @@ func keepsUniqueChecks(t sqlwork.Tokens) bool {
 func (w *work) mayWrite(query string) bool {
 	_, stored := w.survey.code.traitsOf(query)
 	return stored&writes != 0 || sqlwork.Mentions(query, sqlwork.WriteWords...) && sqlwork.FindWrite(syntax.Scan(query)) != nil ||
-		sqlwork.Mentions(query, "statement") && syntax.Scan(query).Has("for", "execute")
+		sqlwork.Mentions(query, "execute") && syntax.Scan(query).Has("execute")
 }

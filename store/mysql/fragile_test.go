@@ -200,7 +200,9 @@ func TestACascadeIntoAnotherDatabaseSpoilsNothing(t *testing.T) {
 		})
 		t.Run(name, func(t *testing.T) {
 			db, other := create(t)
-			store, req := open(t, db.DSN, runLines), sqltest.Request(1, c.part)
+			// The user has no rights in the other database.
+			dsn := asUser(db, db.Name(), append(requiredGrants(db), "SELECT ON performance_schema.metadata_locks", "SELECT ON performance_schema.threads")...)
+			store, req := open(t, dsn, runLines), sqltest.Request(1, c.part)
 			err := store.Prepare(t.Context(), req)
 			if !strings.Contains(fmt.Sprint(err), "`children`, itself or by a cascade") {
 				t.Errorf("Prepare = %v", err)

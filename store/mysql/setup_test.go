@@ -70,6 +70,7 @@ func TestEachGrantIsRequiredAndMayComeFromARole(t *testing.T) {
 		wantRefusal(t, asUser(db, fmt.Sprint("clerk", i), append(all[:i:i], all[i+1:]...)...), "GRANT "+missing)
 		db.Do(`GRANT ` + missing + ` TO service`)
 	}
+	wantRefusal(t, asUser(db, "hidden", all[0], all[1], all[2], "TRIGGER ON `test%`.*"), "GRANT TRIGGER") // the grant for the exact name hides it
 	dsn := asUser(db, "member", "service")
 	db.Do(`SET DEFAULT ROLE service FOR member@localhost`)
 	refusesOnly(t, dsn, "FULLTEXT", map[string]bool{`INSERT INTO counts VALUES ('k', 1)`: false, `INSERT INTO goods VALUES ('chain')`: true})

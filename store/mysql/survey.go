@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -152,13 +153,16 @@ type surveyor struct {
 	problems       []error
 }
 
-// read does not wait for a migration, which may be waiting for a held part. The server then leaves its table out.
-// A privilege that is missing is for checkGrants to report.
+// read does not wait for a migration of a table, which may be waiting for a held part. The server then leaves that table out
+// of information_schema. A privilege that is missing is for checkGrants to report.
 func (r *surveyor) read(query string, columns []any, each func()) {
 	if r.err != nil {
 		return
 	}
-	err := read(r.ctx, r.conn, clean, impatiently+query, columns, each)
+	if strings.Contains(query, "information_schema") {
+		query = impatiently + query
+	}
+	err := read(r.ctx, r.conn, clean, query, columns, each)
 	if isDenied(err) {
 		return
 	}
@@ -188,10 +192,13 @@ func (r *surveyor) checkGrants() {
 	var grant string
 	r.read(`SHOW GRANTS`, []any{&grant}, func() { r.grants = append(r.grants, grant) })
 	var missing []string
-	for _, privilege := range []string{"REFERENCES", "PROCESS"} {
-		if !r.may(privilege, "") {
-			missing = append(missing, r.grant(privilege+" ON *.*"))
-		}
+	// A session keeps the global privileges that it began with, whatever has been granted since.
+	if !r.may("REFERENCES", "") || !r.succeeds(`SELECT 1 FROM information_schema.columns
+		WHERE table_schema = 'mysql' AND table_name = 'db' AND privileges LIKE '%references%' LIMIT 1`) {
+		missing = append(missing, r.grant("REFERENCES ON *.*"))
+	}
+	if !r.succeeds(`SELECT 1 FROM information_schema.innodb_sys_tables LIMIT 1`) {
+		missing = append(missing, r.grant("PROCESS ON *.*"))
 	}
 	if !r.may("TRIGGER", r.database) {
 		missing = append(missing, r.grant("TRIGGER ON "+quoteName(r.database)+".*"))
@@ -205,18 +212,27 @@ func (r *surveyor) checkGrants() {
 }
 
 var (
-	grantRow     = regexp.MustCompile("^GRANT ([A-Z_, ]+) ON (?:\\*|`(.*?)`)\\.\\* TO ")
+	grantRow     = regexp.MustCompile("^GRANT ([A-Z_, ]+) ON (?:\\*|`(.*?)`)\\.\\* TO (\\S+)")
 	likeToRegexp = strings.NewReplacer(`\\_`, `_`, `\\%`, `%`, `_`, `.`, `%`, `.*`)
 )
 
-// may reports whether the store's user has a privilege on all of a database, or with "" on all of the server.
+// may reports whether the store's user has a privilege on all of a database, or with "" on all of the server. The server heeds
+// only one of the grants to a user or a role whose patterns match a database, so all of those must have it.
 func (r *surveyor) may(privilege, database string) bool {
-	return slices.ContainsFunc(r.grants, func(grant string) bool {
+	grantees := map[string]bool{}
+	for _, grant := range r.grants {
 		row := grantRow.FindStringSubmatch(grant)
-		if row == nil || row[1] != "ALL PRIVILEGES" && !slices.Contains(strings.Split(row[1], ", "), privilege) {
-			return false
+		if row == nil {
+			continue
 		}
-		matches, _ := regexp.MatchString("^"+likeToRegexp.Replace(regexp.QuoteMeta(row[2]))+"$", database) // false after an error
-		return row[2] == "" || database != "" && matches
-	})
+		has, pattern, grantee := row[1] == "ALL PRIVILEGES" || slices.Contains(strings.Split(row[1], ", "), privilege), row[2], row[3]
+		if pattern == "" && has {
+			return true
+		}
+		matches, _ := regexp.MatchString("^"+likeToRegexp.Replace(regexp.QuoteMeta(pattern))+"$", database) // false after an error
+		if all, seen := grantees[grantee]; matches && database != "" {
+			grantees[grantee] = has && (all || !seen)
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(grantees)), true)
 }

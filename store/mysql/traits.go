@@ -130,7 +130,8 @@ func (c code) traitsOf(statement string) (own, stored traits) {
 	w := wordsOf(statement)
 	own = ownTraits(statement, w)
 	stored = c.reached(c.database, w, own) & always
-	if own&^writes != 0 && !w["execute"] { // its strings are anybody's data, and must not get it refused
+	// Its strings are anybody's data, and should not get it refused. With a backslash, where they end depends on the sql_mode.
+	if own&^writes != 0 && !w["execute"] && !strings.Contains(statement, `\`) {
 		bare := withoutStrings(statement)
 		own = own&(swallows|writes) | ownTraits(bare, wordsOf(bare))
 	}
