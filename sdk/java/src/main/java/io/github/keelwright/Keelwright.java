@@ -87,7 +87,16 @@ public final class Keelwright implements AutoCloseable {
 
   /** Is {@link #run(TransactionFunction)} with options. */
   public Result run(Options options, TransactionFunction function) {
-    return new Submission(agent, options.request("run"), Objects.requireNonNull(function, "function")).result();
+    var submission = new Submission(agent, options.request("run"), Objects.requireNonNull(function, "function"));
+    if (!(Place.CURRENT.get() instanceof Outside caller)) {
+      return submission.result();
+    }
+    caller.runs.incrementAndGet();
+    try {
+      return submission.result();
+    } finally {
+      caller.runs.decrementAndGet();
+    }
   }
 
   /** Returns a transaction's outcome. It aborts one that nobody is driving. */

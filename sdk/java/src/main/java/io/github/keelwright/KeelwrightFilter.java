@@ -52,7 +52,7 @@ public final class KeelwrightFilter extends HttpFilter {
   protected void doFilter(HttpServletRequest request, HttpServletResponse response, FilterChain chain) throws IOException, ServletException {
     String ticket = request.getHeader(Call.TICKET);
     if (ticket == null) {
-      pass(Place.OUTSIDE, request, response, chain);
+      serveOrdinary(request, response, chain);
     } else if (request.getDispatcherType() != DispatcherType.REQUEST) { // an error page sees the ticket again
       chain.doFilter(request, response);
     } else {
@@ -62,12 +62,9 @@ public final class KeelwrightFilter extends HttpFilter {
     }
   }
 
-  private static void pass(Place place, ServletRequest request, ServletResponse response, FilterChain chain) throws IOException, ServletException {
+  private static void serveOrdinary(ServletRequest request, ServletResponse response, FilterChain chain) throws IOException, ServletException {
     try {
-      place.enter(() -> {
-        chain.doFilter(request, response);
-        return null;
-      });
+      Scope.outside(() -> chain.doFilter(request, response));
     } catch (IOException | ServletException | RuntimeException e) {
       throw e;
     } catch (Exception undeclared) {
@@ -79,7 +76,7 @@ public final class KeelwrightFilter extends HttpFilter {
     var held = new HeldResponse(response);
     Throwable escaped = null;
     try {
-      pass(arrival, new JoinedRequest(request), held, chain);
+      arrival.enter(Scope.body(() -> chain.doFilter(new JoinedRequest(request), held)));
     } catch (Throwable thrown) { // the container would drop the receipts, which tell the caller whether to try again
       escaped = thrown;
     }

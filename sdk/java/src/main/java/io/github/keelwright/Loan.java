@@ -12,9 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.sql.DataSource;
+import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
-import org.postgresql.core.BaseStatement;
-import org.postgresql.core.QueryExecutor;
 import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.AutoSave;
 
@@ -23,8 +22,6 @@ import org.postgresql.jdbc.AutoSave;
  * auto-commit mode, so the driver never begins or ends a transaction, and reads each result whole.
  */
 final class Loan {
-  private static final int AS_TEXT_IN_ONE_TRIP = QueryExecutor.QUERY_EXECUTE_AS_SIMPLE | QueryExecutor.QUERY_NO_BINARY_TRANSFER;
-
   /** The SQLSTATE that stands in for a missing one: data_exception. */
   private static final String NO_STATE = "22000";
 
@@ -130,8 +127,8 @@ final class Loan {
     driver.setAutosave(AutoSave.NEVER); // the agent's savepoints must be the outermost, and its failures must show
     try (Statement statement = driver.createStatement()) {
       statement.setEscapeProcessing(false);
-      for (boolean hasRows = ((BaseStatement) statement).executeWithFlags(text, AS_TEXT_IN_ONE_TRIP);
-          hasRows || statement.getUpdateCount() != -1; hasRows = statement.getMoreResults()) {
+      statement.unwrap(PGStatement.class).setPrepareThreshold(0); // so that values come in the server's text form
+      for (boolean hasRows = statement.execute(text); hasRows || statement.getUpdateCount() != -1; hasRows = statement.getMoreResults()) {
         for (ResultSet rows = statement.getResultSet(); hasRows && rows.next(); ) {
           for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
             values.add(Objects.toString(rows.getString(column), ""));

@@ -4,11 +4,7 @@ package io.github.keelwright;
  * Where a thread's statements and calls belong: in a transaction, outside any, or in a joined request that is not in its
  * handler. A thread has a place only while it runs a function that was given one, and with none its statements and calls fail.
  */
-sealed interface Place permits Scope, Arrival, Place.Outside {
-  enum Outside implements Place { OUTSIDE }
-
-  Place OUTSIDE = Outside.OUTSIDE;
-
+sealed interface Place permits Scope, Arrival, Outside {
   /** It is not inherited, since a pool's thread would keep the place of whoever made it. */
   ThreadLocal<Place> CURRENT = new ThreadLocal<>();
 

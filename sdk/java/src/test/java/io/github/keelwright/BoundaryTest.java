@@ -174,6 +174,13 @@ class BoundaryTest {
   }
 
   @Test
+  void aFilterCannotPutTheHandlerOutside() {
+    filter = (in, out, chain) -> Scope.outside(() -> assertThrows(ServletException.class, () -> chain.doFilter(in, out)));
+    assertThrows(AbortedException.class, () -> desk.run(t -> send()));
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+
+  @Test
   void aCallOnAnotherThreadIsNotSentWithoutItsTicket() {
     var e = assertThrows(AbortedException.class, () -> desk.run(t ->
         CompletableFuture.runAsync(() -> BILLING.sendAsync(request, BodyHandlers.discarding()).join(), task -> new Thread(task).start()).join()));

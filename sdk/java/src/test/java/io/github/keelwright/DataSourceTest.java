@@ -251,6 +251,34 @@ class DataSourceTest {
     assertEquals(1000, balance());
   }
 
+  @Test
+  void aQueryBesideAnOpenTransactionKeepsItsEffectsWhenThatRollsBack() throws Exception {
+    plain.execute("CREATE FUNCTION noted() RETURNS int LANGUAGE sql AS $$INSERT INTO notes VALUES ('beside') RETURNING 1$$");
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    var jdbc = new JdbcTemplate(database);
+    keelwright.run(new Options().withReadYourWrites(), t -> {
+      try (var open = database.getConnection()) {
+        open.setAutoCommit(false);
+        open.createStatement().execute("UPDATE accounts SET balance = 0");
+        var beside = CompletableFuture.runAsync(() -> jdbc.queryForList("SELECT noted()"), Scope.propagating(task -> new Thread(task).start()));
+        Thread.sleep(15); // for its first run, which is undone
+        open.rollback();
+        beside.join();
+      }
+    });
+    assertEquals(List.of("beside"), Cluster.takeNotes("desk"));
+    assertEquals(1000, balance());
+    // PostgreSQL cannot prepare a notification, so the only wrong answer is to commit without it.
+    assertThrows(AbortedException.class, () -> keelwright.run(t -> {
+      try (var open = database.getConnection()) {
+        open.setAutoCommit(false);
+        open.createStatement().execute("UPDATE accounts SET balance = 0");
+        jdbc.queryForList("SELECT pg_notify('bookings', 'booked')");
+        open.rollback();
+      }
+    }));
+  }
+
   /** Has two withdrawals of the whole balance both read it before either writes, and returns how many succeed. */
   private int withdrawTwice(boolean joined) {
     var serializable = (PGSimpleDataSource) Cluster.database("desk");

@@ -1,5 +1,6 @@
 package io.github.keelwright.conformance;
 
+import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,7 +12,7 @@ final class Database {
 
   /** Takes a connection string in either of libpq's forms. */
   static DataSource pool(String source) {
-    var pool = new HikariDataSource();
+    var pool = new HikariConfig();
     pool.setJdbcUrl("jdbc:postgresql://127.0.0.1/postgres?sslmode=disable&gssEncMode=disable");
     pool.setUsername(parameter(source, "user", "postgres"));
     pool.addDataSourceProperty("currentSchema", parameter(source, "search_path", "public"));
@@ -19,7 +20,8 @@ final class Database {
     pool.addDataSourceProperty("socketFactoryArg", parameter(source, "host", "") + "/.s.PGSQL.5432");
     pool.setMinimumIdle(1);
     pool.setMaximumPoolSize(16);
-    return pool;
+    pool.setInitializationFailTimeout(-1); // it connects in the background, since the server may be down
+    return new HikariDataSource(pool);
   }
 
   private static String parameter(String source, String name, String otherwise) {
