@@ -1,5 +1,7 @@
 # The Java library
 
+Its connections, its filter and its rules for threads have since been replaced: see [java-boundary.md](java-boundary.md).
+
 The agent keeps every record ([agent-libraries](agent-libraries.md)), so the library has one hard job: to make sure that
 existing JDBC and Spring code really runs inside the transaction. A statement that escapes commits at once, and no abort undoes it.
 

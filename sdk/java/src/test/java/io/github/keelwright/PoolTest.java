@@ -106,7 +106,7 @@ class PoolTest {
   }
 
   @Test
-  void aSettingThatOnlyAnotherProcesssPoolHasIsNull() throws IOException {
+  void aSettingThatOnlyAnotherPoolHasIsNull() throws IOException {
     try (Keelwright other = Cluster.connect("desk"); HikariDataSource its = Cluster.pool("desk")) {
       its.setConnectionInitSql("SET app.area = 'north'");
       var theirs = new JdbcTemplate(other.lend(its));
