@@ -208,3 +208,19 @@ func TestARelayThatIsStartedInATransactionPublishesOnlyWhatCommits(t *testing.T)
 		t.Errorf("the event %q was published", first)
 	}
 }
+
+func TestAnEventIsNotAddedOutsideByAccident(t *testing.T) {
+	t.Parallel()
+	cluster := keelwrighttest.New(t)
+	server, plain, _ := openOutbox(t, localdb.Postgres)
+	db, _, err := postgres.OpenDB(t.Context(), server.DSN(schema), keelwright.WithProfile(must(os.ReadFile(cluster.ServiceProfile("billing")))))
+	check(err)
+	defer db.Close()
+	box := must(outbox.Open(t.Context(), db)) // its own statements need no such context
+	if err := box.Add(t.Context(), db, outbox.Event{Topic: topic}); err == nil || waiting(plain) != 0 {
+		t.Errorf("with a context that says nothing, Add returned %v, and the outbox has %d events", err, waiting(plain))
+	}
+	if err := box.Add(keelwright.Outside(t.Context()), db, outbox.Event{Topic: topic}); err != nil || waiting(plain) != 1 {
+		t.Errorf("with a context that says outside, Add returned %v, and the outbox has %d events", err, waiting(plain))
+	}
+}
