@@ -55,6 +55,11 @@ final class Arrival implements Place {
     return scope == null ? e : scope.fail(e);
   }
 
+  /** Says why a request ended with an exception, in the library's own words. The exception's may be private. */
+  String explanation() {
+    return failure != null ? failure.getMessage() : scope == null ? "the request failed before it reached Scope.join" : "the handler failed";
+  }
+
   /** Returns the handler's scope, or null if none was begun. */
   Scope scope() {
     return scope;

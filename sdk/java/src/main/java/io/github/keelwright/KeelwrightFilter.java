@@ -90,8 +90,7 @@ public final class KeelwrightFilter extends HttpFilter {
       replace(response, refusal.get("status").asInt(), refusal, refusal.path("body").asText());
     } else if (escaped != null) {
       KeelwrightException.log("a joined request for " + request.getRequestURI(), escaped);
-      replace(response, status, ended, declined ? KeelwrightException.worded(failure).path("reason").asText()
-          : arrival.scope() == null ? "the request failed before it reached Scope.join, in which its handler must be wrapped\n" : "the handler failed\n");
+      replace(response, status, ended, declined ? KeelwrightException.worded(failure).path("reason").asText() : arrival.explanation() + "\n");
     } else {
       setHeaders(response, ended);
       held.release();
