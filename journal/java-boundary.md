@@ -54,6 +54,11 @@ A thread now has one of three places, or none, and with none its statements and 
 - **A callback on another request's thread.** When request B completes a future, A's `thenApply` runs in B's thread, and is to JDBC exactly like B's own code. Only a handle that is passed to each statement tells them apart, and Spring's transactions have none. A connection that A took is such a handle, and is refused there.
 - **A pool of the application's own making that reads a thread-local.** `getConnection` does not say what it read. It gives every transaction the same wrong connection, from the first on.
 
+## That the tests can fail
+
+Five faults were planted together, and none is kept: arrays left unwrapped, no check of hooks, an executor that ignores a `run` in progress, a filter that ignores what the handler threw, and an `abort` that ignores a call in progress.
+A test named for each of the first four failed. The fifth went unnoticed, since the wrapper's `BEGIN` comes before the first statement, so that check matters only for a statement that commits by itself.
+
 ## Costs
 
 A statement is one request to the agent and one turn, on the Unix socket, and `getConnection` is one request. The library adds no round trip to the database. Before, each `getConnection` borrowed a second connection for the probe, and each statement walked the stack.
