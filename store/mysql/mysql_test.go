@@ -43,6 +43,14 @@ func TestMain(m *testing.M) { dialect.Main(m) }
 
 func TestConformance(t *testing.T) { dialect.Apart(t).Run(t) }
 
+func TestANewConnectionMustLeadToTheSameDatabase(t *testing.T) {
+	dialect.ANewConnectionMustLeadToTheSameDatabase(t, true)
+}
+
+func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
+	dialect.AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, `SET GLOBAL rpl_semi_sync_master_enabled = 0`)
+}
+
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
 	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)
 }

@@ -49,6 +49,14 @@ func TestMain(m *testing.M) { dialect.Main(m) }
 
 func TestConformance(t *testing.T) { dialect.Run(t) }
 
+func TestANewConnectionMustLeadToTheSameDatabase(t *testing.T) {
+	dialect.ANewConnectionMustLeadToTheSameDatabase(t, true)
+}
+
+func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
+	dialect.AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf()`)
+}
+
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
 	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)
 }

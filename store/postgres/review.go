@@ -70,6 +70,7 @@ func (s *Store) forget(ctx context.Context, floors []keelwright.Epoch) error {
 	if err := s.raise(ctx, floors); err != nil {
 		return err
 	}
+	s.anchor.Raised(floors)
 	for _, floor := range floors {
 		if err := s.prune(ctx, floor, pruneFence, sqlstore.PruneBatch); err != nil {
 			return err

@@ -3,8 +3,11 @@ package sqlstore
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"sync/atomic"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A store's identity is a row of keelwright_floor, so it goes wherever the floors are copied. The row has the
@@ -19,10 +22,68 @@ func IdentityRow(identity uint64) []byte {
 	return below
 }
 
-// ParseIdentity is the inverse of [IdentityRow].
-func ParseIdentity(below []byte) (uint64, error) {
+// An Anchor is what a store has seen of its database. Each new connection must find the same, since one address can lead to
+// several databases, and after a failover to another. The zero value has seen nothing.
+type Anchor struct {
+	identity atomic.Uint64
+	mark     atomic.Pointer[keelwright.Epoch]
+}
+
+// Identify takes the value of the identity's row, and returns the identity.
+func (a *Anchor) Identify(below []byte) (uint64, error) {
 	if len(below) != 12 {
 		return 0, errors.New("the store's identity in keelwright_floor is malformed")
 	}
-	return binary.BigEndian.Uint64(below), nil
+	identity := binary.BigEndian.Uint64(below)
+	a.identity.CompareAndSwap(0, identity)
+	return identity, nil
+}
+
+// Raised takes floors that are durable. If the first is a mark, it is the participant's own and latest.
+func (a *Anchor) Raised(floors []keelwright.Epoch) {
+	if len(floors) > 0 && protocol.SeriesID(floors[0].Series).IsMark() {
+		a.mark.Store(new(floors[0]))
+	}
+}
+
+// The ways in which the databases write bytes, given in hexadecimal.
+const (
+	PostgresBytes = `pg_catalog.decode('%x', 'hex')`
+	MariaDBBytes  = `X'%x'`
+)
+
+// A Probe is a new connection.
+type Probe struct {
+	Floors, Bytes string // the table's name, and one of the constants above
+	// Query returns the one value that a query selects, as text. If the table is locked it may return [ErrMaintenance]. The
+	// connection is then let in, since the maintenance may be waiting for a part which only that can finish.
+	Query func(string) (string, error)
+	// ForWork asks for the latest mark too. Any other connection must be able to show the participant that it is gone.
+	ForWork bool
+}
+
+// Check refuses a connection that leads to another database. It takes one statement.
+func (a *Anchor) Check(p Probe) error {
+	identity, mark := a.identity.Load(), a.mark.Load()
+	if identity == 0 {
+		return nil
+	}
+	has := func(series []byte, relation string, below []byte) string {
+		return fmt.Sprintf(`EXISTS (SELECT 1 FROM %s WHERE series = `+p.Bytes+` AND below %s `+p.Bytes+`)`, p.Floors, series, relation, below)
+	}
+	query := `SELECT CASE WHEN NOT ` + has(IdentitySeries, "=", IdentityRow(identity)) + ` THEN 'other'`
+	if p.ForWork && mark != nil {
+		series, below := Range(*mark)
+		query += ` WHEN NOT ` + has(series, ">=", below) + ` THEN 'older'`
+	}
+	switch found, err := p.Query(query + ` ELSE 'same' END LIMIT 1`); {
+	case found == "same", errors.Is(err, ErrMaintenance):
+		return nil
+	case err != nil:
+		return fmt.Errorf("reading the store's identity on a new connection: %w", err)
+	case found == "older":
+		return errors.New("a new connection leads to an older state of the store's database, as after a restore, so nothing was done on it")
+	}
+	return fmt.Errorf("%w: a new connection leads to another database than the store %016x, so nothing was done on it. "+
+		"Check where the connection string leads", keelwright.ErrWrongStore, identity)
 }

@@ -2,11 +2,14 @@ package sqltest
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 // AKeyCommitsOnceThoughAReplicaHasAnotherDatabase starts a replica with the wrong connection string. That leads to an
@@ -66,4 +69,81 @@ func (db *Database) copyFloors(to *Database) {
 		to.Do(`INSERT INTO keelwright_floor VALUES (` + to.bytes(series) + `, ` + to.bytes(below) + `)`)
 	}
 	Check(db.t, rows.Err())
+}
+
+// ANewConnectionMustLeadToTheSameDatabase changes what the database would show if its address came to lead elsewhere.
+// Only a store that keeps connections for new work apart asks them for its mark.
+func (d *Dialect) ANewConnectionMustLeadToTheSameDatabase(t *testing.T, asksForMark bool) {
+	mark := keelwright.Epoch{Series: 0xffff<<48 | 7, Number: 2}
+	markSeries, _ := sqlstore.Range(mark)
+	changed := map[string][]byte{"control": nil, "it has another identity": sqlstore.IdentitySeries}
+	if asksForMark {
+		changed["it lacks the last mark"] = markSeries
+	}
+	for name, series := range changed {
+		t.Run(name, func(t *testing.T) {
+			db, ctx := d.Database(t), t.Context()
+			store, proxy := db.Proxied()
+			_, err := store.Identity(ctx, 1)
+			Check(t, errors.Join(err, store.Forget(ctx, []keelwright.Epoch{mark})))
+			db.Do(`UPDATE keelwright_floor SET below = ` + db.bytes(sqlstore.IdentityRow(2)) + ` WHERE series = ` + db.bytes(series))
+			proxy.HangUp()
+			for n := range uint32(20) { // the first may find a connection that has been closed
+				if err = store.Prepare(ctx, Request(n+1, "k")); err == nil {
+					Eventually(t, "it aborts", func() bool { return store.Abort(ctx, Request(n+1, "k").Part) == nil })
+					break
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+			if (err == nil) != (series == nil) || err != nil && !strings.Contains(err.Error(), "a new connection leads to") {
+				t.Errorf("Prepare returned %v", err)
+			}
+		})
+	}
+}
+
+// AFailoverNeedsAnOperatorOnlyIfItLostSomething promotes a standby under a running service. desynchronize has the primary
+// wait for it no longer.
+func (d *Dialect) AFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T, desynchronize ...string) {
+	for name, lost := range map[string]bool{"control, it has everything": false, "it lacks the last commit": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			cluster, pair := keelwrighttest.New(t), d.Pair(t)
+			db, profile := pair.Database(t), cluster.ServiceProfile("vessel")
+			store, proxy := db.Proxied()
+			service, err := keelwright.Start(ctx, profile, store)
+			Check(t, err)
+			defer service.Close()
+			cluster.Await("vessel")
+			commit := func() error {
+				id, err := cluster.Client().Commit(ctx, keelwright.Op{Service: "vessel"})
+				if err == nil {
+					_, err = cluster.Client().Await(ctx, id, "vessel")
+				}
+				return err
+			}
+			if lost {
+				db.Do(desynchronize...)
+				Check(t, pair.Cut())
+			}
+			Eventually(t, "it commits", func() bool { return commit() == nil })
+			Check(t, pair.FailOver())
+			proxy.Redirect(pair.Standby.Address)
+			proxy.HangUp()
+
+			if lost {
+				if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) || !strings.Contains(err.Error(), "KEELWRIGHT_STORE_GENERATION=1") {
+					t.Fatalf("the service ended with %v", err)
+				}
+				service, err = keelwright.Start(ctx, profile, pair.Promoted(db).Store(), keelwright.WithStoreGeneration(1))
+				Check(t, err)
+				defer service.Close()
+			}
+			Eventually(t, "it commits on the standby", func() bool { return commit() == nil })
+			time.Sleep(2 * time.Second) // for the next mark
+			Check(t, errors.Join(commit(), service.Close()))
+		})
+	}
 }

@@ -117,6 +117,14 @@ func TestNothingIsReportedBeforeTheStandbyHasIt(t *testing.T) {
 	dialect.Apart(t).NothingIsReportedBeforeTheStandbyHasIt(t)
 }
 
+func TestANewConnectionMustLeadToTheSameDatabase(t *testing.T) {
+	dialect.Apart(t).ANewConnectionMustLeadToTheSameDatabase(t, false)
+}
+
+func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
+	dialect.Apart(t).AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf()`)
+}
+
 func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.Apart(t).AFailoverKeepsEveryVote(t) }
 
 func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
