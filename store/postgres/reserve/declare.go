@@ -3,8 +3,9 @@ package reserve
 // A Counter is a column of numbers that [Hold.Take] takes from, such as a vessel's free slots.
 //
 // The column goes down when a part is reserved, and goes up again if the part aborts. So it always shows
-// what can still be sold, and the application may also change it directly, as long as it adds or
-// subtracts and does not write back a value that it read earlier.
+// what can still be sold, and to write back a value that was read earlier would lose reservations.
+// So a trigger refuses any other change to the column or to the row's key, unless its transaction has run
+// SET LOCAL keelwright.adjusting = on. That is the writer's word that it only adds or subtracts.
 type Counter struct {
 	Table  string   // as it would be written in SQL, with or without a schema
 	Column string   // of an integer or numeric type

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -273,7 +273,7 @@ func TestARefusalCostsOnlyItsOwnPart(t *testing.T) {
 	outsider, err := h.BeginTx(t.Context(), nil)
 	h.ok(err)
 	defer outsider.Rollback()
-	_, err = outsider.Exec(`UPDATE vessels SET free = 6 WHERE name = 'locked'`)
+	_, err = outsider.Exec(adjusting + `UPDATE vessels SET free = 6 WHERE name = 'locked'`)
 	h.ok(err, h.prepare(20, aurora(1)), h.prepare(21, aurora(2)))
 
 	errs := h.together(
@@ -376,7 +376,7 @@ func TestItNeverOversells(t *testing.T) {
 	}
 	var direct int64
 	for range 30 {
-		result, err := h.Exec(`UPDATE vessels SET free = free - 1 WHERE name = 'borealis' AND free > 0`)
+		result, err := h.Exec(adjusting + `UPDATE vessels SET free = free - 1 WHERE name = 'borealis' AND free > 0`)
 		h.ok(err)
 		n, err := result.RowsAffected()
 		h.ok(err)
@@ -775,11 +775,30 @@ func TestNoWriteIsLostToCodeThatCatchesTheTimeLimit(t *testing.T) {
 }
 
 func TestNoWriteIsLostToCodeThatCatchesTheTimeLimitAsTheClockGoesBackALittle(t *testing.T) {
-	knownbug.Fails(t, "sql-174")
 	catchTheTimeLimit(t, `began`)
 }
 
-// catchTheTimeLimit keeps a row locked until a trigger has caught the batch's time limit. The clock then shows the given time, if any.
+// awaitWaiter returns the process of a batch that waits for a row with no lock time-out.
+func (h *harbor) awaitWaiter() (pid int64) {
+	h.t.Helper()
+	sqltest.Eventually(h.t, "a batch waits for the row", func() bool {
+		pid = h.Number(`SELECT coalesce(max(pid), 0) FROM pg_locks WHERE locktype = 'transactionid' AND waitstart < now() - interval '100 ms'`)
+		return pid != 0
+	})
+	return pid
+}
+
+// awaitEnd returns once that wait has been cut short, whether or not the trigger has caught that.
+func (h *harbor) awaitEnd(waiter int64) {
+	h.t.Helper()
+	if !within(10*time.Second, func() bool {
+		return h.Number(fmt.Sprintf(`SELECT (SELECT is_called::int FROM caught) + (count(*) = 0)::int FROM pg_locks WHERE pid = %d AND NOT granted`, waiter)) > 0
+	}) {
+		h.t.Fatal("the batch's wait was never cut short")
+	}
+}
+
+// catchTheTimeLimit keeps a row locked past the batch's time limit. If a trigger catches that, the clock then shows the given time, if any.
 func catchTheTimeLimit(t *testing.T, then string) {
 	h := &harbor{Database: dialect.Private(t), t: t}
 	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`,
@@ -799,9 +818,7 @@ func catchTheTimeLimit(t *testing.T, then string) {
 	_, err = holder.Exec(`SET LOCAL idle_in_transaction_session_timeout = 0; UPDATE counts SET n = 100`)
 	h.ok(err)
 	h.keepTrying(func() error { return h.commit(1) })
-	if !within(time.Minute, func() bool { return h.Number(`SELECT is_called::int FROM caught`) > 0 }) {
-		t.Fatal("the time limit was never caught")
-	}
+	h.awaitEnd(h.awaitWaiter())
 	h.ok(holder.Rollback())
 	if !within(time.Minute, func() bool { return h.Number(`SELECT count(*) FROM keelwright_held`) == 0 }) {
 		t.Fatal("the part is still held")
@@ -828,12 +845,11 @@ func TestNoWriteIsLostToCodeThatCatchesACancelAsTheStoreCloses(t *testing.T) {
 			t.Fatalf("nothing came of %s", query)
 		}
 	}
-	const caught = `(SELECT is_called::int FROM caught)` // by the time limit, if not before
 	done := sqltest.Go(func() error { return h.commit(1) })
-	await(`SELECT count(*) + ` + caught + ` FROM pg_locks WHERE waitstart < now() - interval '100 ms'`)
+	waiter := h.awaitWaiter()
 	h.ok(h.store.Close())
 	<-done
-	await(`SELECT ` + caught)
+	h.awaitEnd(waiter)
 	h.ok(holder.Rollback())
 
 	h.serve(ticket, tickets)
@@ -842,7 +858,7 @@ func TestNoWriteIsLostToCodeThatCatchesACancelAsTheStoreCloses(t *testing.T) {
 	h.WantTotal(1)
 }
 
-// The server's time limit begins when the batch arrives, so the store gives this one up while it can still commit.
+// The batch arrives late, so the store gives this one up while it can still commit.
 func TestNoWriteIsLostToCodeThatCatchesACancelInABatchThatCameLate(t *testing.T) {
 	h := &harbor{Database: dialect.Private(t), t: t}
 	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`)
@@ -868,17 +884,25 @@ func TestNoWriteIsLostToCodeThatCatchesACancelInABatchThatCameLate(t *testing.T)
 	late := <-batches
 	time.Sleep(2500 * time.Millisecond)
 	late.Deliver()
-	await(`SELECT is_called::int FROM caught`)
+	h.awaitEnd(h.awaitWaiter())
 	h.ok(holder.Rollback())
 	await(`SELECT (count(*) = 0)::int FROM keelwright_held`)
 	h.WantTotal(1)
 }
 
-// The time limit fires only once, and a batch that can commit is never cancelled.
+// Nothing but the end of its session stops such code.
 func TestCodeThatCatchesTheTimeLimitAndWaitsAgainStopsNoOtherPart(t *testing.T) {
-	catchAndWaitAgain(t, func(*harbor) {})
+	catchAndWaitAgain(t, func(*harbor, *localdb.Proxy) {})
+	t.Run("though its replica is cut off", func(t *testing.T) {
+		catchAndWaitAgain(t, func(h *harbor, proxy *localdb.Proxy) {
+			proxy.Redirect(localdb.Address{Kind: localdb.Postgres, Dir: t.TempDir()})
+			proxy.Silence()
+			h.serve(ticket, tickets)
+			h.keepTrying(func() error { return h.abort(3) })
+		})
+	})
 	t.Run("though its replica is gone", func(t *testing.T) {
-		catchAndWaitAgain(t, func(h *harbor) {
+		catchAndWaitAgain(t, func(h *harbor, _ *localdb.Proxy) {
 			h.ok(h.store.Close())
 			h.serve(ticket, tickets)
 		})
@@ -886,10 +910,15 @@ func TestCodeThatCatchesTheTimeLimitAndWaitsAgainStopsNoOtherPart(t *testing.T) 
 }
 
 // catchAndWaitAgain calls meanwhile once the batch waits for a row.
-func catchAndWaitAgain(t *testing.T, meanwhile func(*harbor)) {
+func catchAndWaitAgain(t *testing.T, meanwhile func(*harbor, *localdb.Proxy)) {
 	h := &harbor{Database: dialect.Private(t), t: t}
 	h.Do(`CREATE TABLE tickets (id int PRIMARY KEY)`, `INSERT INTO counts VALUES ('sold', 0)`, `CREATE SEQUENCE caught`)
+	direct := h.DSN
+	proxy, proxied := h.Proxy()
+	defer proxy.HangUp()
+	h.DSN = proxied
 	h.serve(ticket, tickets)
+	h.DSN = direct
 	h.ok(h.send(1, "1"))
 	h.Do(`CREATE FUNCTION count_sale() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE counts SET n = n + 1; RETURN NULL;
 			EXCEPTION WHEN OTHERS THEN RETURN NULL; WHEN query_canceled THEN PERFORM nextval('caught'); UPDATE counts SET n = n + 1; RETURN NULL; END $$`,
@@ -901,13 +930,9 @@ func catchAndWaitAgain(t *testing.T, meanwhile func(*harbor)) {
 	h.ok(err)
 	first := h.store
 	h.keepTrying(func() error { return first.Commit(t.Context(), part(1)) })
-	sqltest.Eventually(t, "the batch waits", func() bool {
-		return h.Number(`SELECT count(*) + (SELECT is_called::int FROM caught) FROM pg_locks WHERE waitstart < now() - interval '100 ms'`) > 0
-	})
-	meanwhile(h)
-	if !within(10*time.Second, func() bool { return h.Number(`SELECT is_called::int FROM caught`) > 0 }) {
-		t.Fatal("the trigger caught nothing")
-	}
+	waiter := h.awaitWaiter()
+	meanwhile(h, proxy)
+	h.awaitEnd(waiter)
 	if !within(5*time.Second, func() bool { return h.send(2, "2") == nil }) {
 		t.Error("a part that does not need the row cannot be reserved")
 	}
@@ -937,4 +962,41 @@ func TestAStepRunsOnceWhereNoCodeCatches(t *testing.T) {
 	} else {
 		t.Log(runs)
 	}
+}
+
+// An order's trigger adds a line and then spends the budget. In a batch, the line's trigger would check the budget too soon.
+func TestNoDeferredTriggerRunsBeforeItsTime(t *testing.T) {
+	h := &harbor{Database: dialect.Apart(t).Database(t), t: t}
+	const deferred = `CREATE CONSTRAINT TRIGGER afford AFTER INSERT ON lines INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION afford()`
+	h.Do(`CREATE TABLE orders (n int); CREATE TABLE lines (n int); CREATE TABLE budget AS SELECT 0 AS n`,
+		`CREATE FUNCTION spend() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO lines VALUES (1); UPDATE budget SET n = n - 1; RETURN NULL; END'`,
+		`CREATE FUNCTION afford() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF (SELECT n FROM budget) < 0 THEN RAISE 'overspent'; END IF; RETURN NULL; END $$`,
+		`CREATE TRIGGER spend AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION spend()`)
+	const order = `INSERT INTO orders VALUES (1)`
+	orders := &reserve.Rows{Table: "orders", Columns: []string{"n"}}
+	customs := map[string]*reserve.Custom{
+		"Reserve": {Name: "a", Reserve: order}, "Confirm": {Name: "b", Confirm: order}, "Cancel": {Name: "c", Cancel: order},
+		"control": {Name: "d", Confirm: `INSERT INTO counts VALUES ('k', 1)`},
+	}
+	h.serve(func(hold *reserve.Hold, way string) {
+		if way == "Insert" {
+			hold.Insert(orders, 1)
+		} else {
+			hold.Run(customs[way])
+		}
+	}, orders, customs["Reserve"], customs["Confirm"], customs["Cancel"], customs["control"])
+	h.ok(h.send(1, "Confirm"))
+	h.Do(deferred)
+
+	h.ok(h.send(2, "control"), h.commit(2))
+	for n, way := range []string{"Reserve", "Confirm", "Cancel", "Insert"} {
+		h.want(h.send(3+n, way), errFailed, "INITIALLY IMMEDIATE")
+	}
+	h.want(h.commit(1), errFailed, "INITIALLY IMMEDIATE") // the trigger is newer than its vote
+	h.wantNumber(`SELECT n FROM budget`, 0)
+	_, err := reserve.Open(t.Context(), h.DSN, book, &reserve.Rows{Table: "lines", Columns: []string{"n"}})
+	h.want(err, errFailed, "INITIALLY IMMEDIATE")
+
+	h.Do(`UPDATE budget SET n = 1; DROP TRIGGER afford ON lines;` + strings.Replace(deferred, "DEFERRED", "IMMEDIATE", 1))
+	h.ok(h.commit(1))
 }

@@ -10,12 +10,16 @@ import (
 )
 
 // A row of [Rows] is in no table while its part is held, so the server would let the application take its key or delete
-// its parent, and the commit would then fail. Guards have the server refuse those. They are in guards.sql.
+// its parent, and the commit would then fail. Guards have the server refuse those. Another refuses a write to a [Counter]
+// unless the writer has said that it only adds or subtracts. They are in guards.sql.
 
 // A guard is named for its definition, so that each release has those that it needs, and shares those that are the same.
 type guard struct {
 	Name, Schema string
 	Effect       *effect
+
+	// A guard of a counter has only its Effect.
+	IsCounter bool
 
 	// A guard of keys has only these: the unique keys for which a use gives every column.
 	Keys [][]value
@@ -31,9 +35,12 @@ type guard struct {
 // guardMark stands for a guard's name until that is known.
 const guardMark = hashMark
 
-// guardRows gives each [Rows] its guards, and returns them all.
-func guardRows(schema string, effects []*effect) (all []*guard, _ error) {
+// guardEffects gives each [Rows] and each [Counter] its guards, and returns them all.
+func guardEffects(schema string, effects []*effect) (all []*guard, _ error) {
 	for _, e := range effects {
+		if e.Kind == "take" {
+			all = append(all, &guard{Effect: e, IsCounter: true})
+		}
 		if e.Kind != "insert" {
 			continue
 		}
@@ -83,7 +90,7 @@ func (g *guard) install(ctx context.Context, conn *pgx.Conn) error {
 		_, err := conn.Exec(ctx, fmt.Sprintf("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; %s; SET LOCAL lock_timeout = %d; DO $do_%[3]s$ BEGIN %[4]s END $do_%[3]s$",
 			excludeReplicas, batchLimit.Milliseconds(), g.Name, step))
 		if err != nil {
-			return fmt.Errorf("guarding the held rows of %s (call Migrate as its owner, while no long transaction writes to it or to its parents): %w", g.Effect.Label, err)
+			return fmt.Errorf("guarding what is held of %s (call Migrate as its owner, while no long transaction writes to it or to its parents): %w", g.Effect.Label, err)
 		}
 	}
 	return nil

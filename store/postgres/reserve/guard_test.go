@@ -1,6 +1,7 @@
 package reserve_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -56,7 +57,7 @@ func TestMakingTheGuardsDoesNotDeadlockWithTheApplication(t *testing.T) {
 	app, err := h.BeginTx(t.Context(), nil)
 	h.ok(err)
 	defer app.Rollback()
-	_, err = app.Exec(`UPDATE vessels SET free = 9`)
+	_, err = app.Exec(adjusting + `UPDATE vessels SET free = 9`)
 	h.ok(err)
 	migrated := sqltest.Go(func() error { return reserve.Migrate(t.Context(), h.DSN, bookings) })
 	sqltest.Eventually(t, "Migrate waits for the parent", func() bool {
@@ -145,4 +146,36 @@ func TestAHeldRowKeepsItsKeyWhenItsEnumIsMadeAgain(t *testing.T) {
 			h.wantNumber(`SELECT count(*) FROM keelwright_locks`, 0)
 		})
 	}
+}
+
+// adjusting comes before a statement of the application's that changes a counter.
+const adjusting = `SET LOCAL keelwright.adjusting = on; `
+
+// An ORM reads a row, changes one field, and saves them all.
+func TestWritingBackACounterLosesNoReservation(t *testing.T) {
+	h := newHarbor(t)
+	h.Do(`ALTER TABLE vessels ADD flag text`)
+	save := fmt.Sprintf(`UPDATE vessels SET name = 'aurora', free = %d, flag = 'NO' WHERE name = 'aurora'`, h.Number(freeOnAurora))
+	h.Do(save) // the control: nothing has been taken since
+	h.ok(h.prepare(1, aurora(3)))
+	for _, statement := range []string{save, `UPDATE vessels SET name = 'boreas' WHERE name = 'borealis'`} {
+		_, err := h.Exec(statement)
+		h.want(err, errFailed, "SET LOCAL keelwright.adjusting = on")
+	}
+	h.Do(adjusting + `UPDATE vessels SET free = free + 5 WHERE name = 'aurora'`)
+	h.ok(h.abort(1))
+	h.wantNumber(freeOnAurora, 15)
+}
+
+func TestACountersGuardOutlivesAChangeOfItsColumn(t *testing.T) {
+	h := newHarbor(t)
+	app, err := h.Conn(t.Context())
+	h.ok(err)
+	defer app.Close()
+	for _, change := range []string{`SELECT`, `ALTER TABLE vessels ALTER free TYPE numeric`} {
+		h.Do(change)
+		_, err = app.ExecContext(t.Context(), `UPDATE vessels SET free = 1`)
+		h.want(err, errFailed, "could lose reservations")
+	}
+	h.Do(`ALTER TABLE vessels RENAME free TO spare`, `UPDATE vessels SET spare = 1`)
 }

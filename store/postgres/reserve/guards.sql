@@ -11,7 +11,31 @@ A session keeps its plan, with the columns' types in it. The regclass has it pla
 	{{- end}}], NULL)
 {{- end}}
 
-{{- if .Keys}}
+{{- if .IsCounter}}
+{{/*
+A trigger sees only the old row and the new, and cannot tell free = free + 5 from free = 12. The second loses whatever was taken since
+that value was worked out. So the writer must say which it is. An abort finds the row by its key, so a change of that needs the same word.
+*/ -}}
+IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}') THEN
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql AS ${{.Name}}$
+BEGIN
+	-- The regclass has the session plan this again when the table is altered.
+	IF {{literal .Effect.Table}}::regclass IS NULL OR NEW.{{.Effect.Column}} IS DISTINCT FROM OLD.{{.Effect.Column}}
+		{{- range .Effect.Key}} OR NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}}{{end}} THEN
+		RAISE object_in_use USING MESSAGE = 'Keelwright reserves from ' || {{literal .Effect.Label}} || ', and to write back a value that was read earlier, ' ||
+			'or to change the row''s key, could lose reservations: add to the column or subtract from it in one statement, after SET LOCAL keelwright.adjusting = on';
+	END IF;
+	RETURN NULL;
+EXCEPTION WHEN syntax_error_or_access_rule_violation THEN -- a guard that is out of date must not stop the application
+	RETURN NULL;
+END ${{.Name}}$;
+
+CREATE TRIGGER {{.Name}} AFTER UPDATE ON {{.Effect.Table}} FOR EACH ROW
+WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(coalesce(current_setting('keelwright.adjusting', true), '')) NOT IN ('on', 'true'))
+EXECUTE FUNCTION {{.Schema}}.{{.Name}}();
+END IF;
+
+{{- else if .Keys}}
 {{/*
 The application writes its row and then tries the key's lock. A batch takes the lock and then tries its row. Each try is an insert
 into a unique index, which waits for a transaction in progress and ignores snapshots. So one of the two meets the other, at any isolation level.

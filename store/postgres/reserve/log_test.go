@@ -135,7 +135,7 @@ func TestAReplicaNoticesThatTheLogHasGoneBack(t *testing.T) {
 	for _, replaced := range []bool{false, true} {
 		h := newHarbor(t)
 		h.ok(h.prepare(1, aurora(1)))
-		h.Do(`DELETE FROM keelwright_log WHERE batch > 1`, `DELETE FROM keelwright_reserved`, `UPDATE vessels SET free = 10`)
+		h.Do(`DELETE FROM keelwright_log WHERE batch > 1`, `DELETE FROM keelwright_reserved`, adjusting+`UPDATE vessels SET free = 10`)
 		var held []keelwright.Part
 		if replaced {
 			h.ok(h.replica().Prepare(t.Context(), request(2, aurora(1))))

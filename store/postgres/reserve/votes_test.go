@@ -703,7 +703,7 @@ func TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote(t *testing.T)
 		"inserted the key":       `INSERT INTO bookings VALUES ('ref1', 'borealis', 1)`,
 		"moved a row to the key": `UPDATE bookings SET ref = 'ref1'`,
 		"deleted the parent":     `DELETE FROM vessels WHERE name = 'aurora'`,
-		"renamed the parent":     `UPDATE vessels SET name = 'australis' WHERE name = 'aurora'`,
+		"renamed the parent":     adjusting + `UPDATE vessels SET name = 'australis' WHERE name = 'aurora'`,
 		"added a constraint":     `ALTER TABLE bookings ADD CHECK (slots > 1)`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -746,7 +746,7 @@ func TestTheGuardsLeaveTheApplicationItsOtherWrites(t *testing.T) {
 	h.actAsClerk("ALL ON keelwright_locks", slots, berths, bookings, charge)
 	h.ok(h.prepare(1, aurora(1)))
 	h.Do(`SET LOCAL ROLE clerk_` + h.Name() + `; INSERT INTO bookings VALUES ('other', 'aurora', 1); UPDATE bookings SET slots = 2;
-		UPDATE vessels SET free = free + 1; DELETE FROM vessels WHERE name = 'borealis'`)
+		` + adjusting + `UPDATE vessels SET free = free + 1; DELETE FROM vessels WHERE name = 'borealis'`)
 	h.ok(h.commit(1))
 	h.Do(`ALTER TABLE bookings RENAME ref TO code`, `ALTER TABLE bookings ALTER code TYPE text`, `ALTER TABLE vessels ALTER name TYPE varchar(30)`,
 		`INSERT INTO bookings VALUES ('later', 'aurora', 1)`)
