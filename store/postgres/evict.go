@@ -37,6 +37,16 @@ func sessionOf(conn *pgx.Conn) session { return conn.PgConn().CustomData()[sessi
 // Evict implements [keelwright.Evictor] by having the server end the handler's session.
 func (s *Store) Evict(part keelwright.Part) bool { return s.handlers.Evict(part) }
 
+// endSoon ends a session whose connection is lost, in the background. The server may still be running its statement, or
+// waiting for an application that has frozen. If this fails, the idle limit or [endStalled] ends it.
+func (s *Store) endSoon(victim session) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), lookLimit)
+		defer cancel()
+		_, _ = s.end(ctx, victim)
+	}()
+}
+
 // endWait is how long end waits for a pooled connection. All of those may be waiting for the disk or a standby.
 const endWait = 50 * time.Millisecond
 

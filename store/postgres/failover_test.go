@@ -19,21 +19,32 @@ import (
 )
 
 func TestNothingIsReportedBeforeTheStandbyHasIt(t *testing.T) {
-	dialect.NothingIsReportedBeforeTheStandbyHasIt(t)
+	dialect.Apart(t).NothingIsReportedBeforeTheStandbyHasIt(t)
 }
 
-func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.AFailoverKeepsEveryVote(t) }
+func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.Apart(t).AFailoverKeepsEveryVote(t) }
 
-func TestBookingsStayWholeAcrossAFailover(t *testing.T) { dialect.BookingsStayWholeAcrossAFailover(t) }
+func TestBookingsStayWholeAcrossAFailover(t *testing.T) {
+	dialect.Apart(t).BookingsStayWholeAcrossAFailover(t)
+}
 
 func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
-	dialect.AFailoverUnderLoadKeepsEveryClaim(t)
+	dialect.Apart(t).AFailoverUnderLoadKeepsEveryClaim(t)
 }
 
-// Neither the connection's settings nor a handler's may skip the wait, or hide that it was cancelled.
+// Neither the connection's settings, nor a handler's, nor a deferred trigger's may skip the wait, or hide that it was cancelled.
 func TestNoSettingSkipsTheStandby(t *testing.T) {
+	noSettingSkipsTheStandby(t, `SELECT`)
+	t.Run("with a deferred trigger", func(t *testing.T) {
+		noSettingSkipsTheStandby(t, `CREATE FUNCTION hurry() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END';
+			CREATE CONSTRAINT TRIGGER hurry AFTER INSERT ON counts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hurry()`)
+	})
+}
+
+func noSettingSkipsTheStandby(t *testing.T, migration string) {
 	pair := dialect.Pair(t)
 	db := pair.Database(t)
+	db.Do(migration)
 	store := open(t, db.DSN+"&synchronous_commit=local&client_min_messages=error", func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
 		if string(req.Payload) == "queued" {
 			return errors.Join(queueCount(ctx, tx, req), postgres.Queue(ctx, tx,

@@ -11,7 +11,7 @@ import (
 
 // A part's name in pg_prepared_xacts is keelwright:STORE:ID:SERVICE:ROSTER, with the id in the form that
 // `keelwright tx` takes. The name is all that other sessions can see of a prepared transaction, so it
-// carries the roster at no cost. One that is too long goes into keelwright_register instead, as does that of joined work.
+// carries the roster at no cost. One that is too long goes into keelwright_register instead, as does that of work which is checked after its prepare.
 const (
 	maxName       = 199
 	rosterInTable = ":*"

@@ -47,7 +47,7 @@ func awaitWaiters(t *testing.T, db *sqltest.Database, n int64) {
 
 func TestMain(m *testing.M) { dialect.Main(m) }
 
-func TestConformance(t *testing.T) { dialect.Run(t) }
+func TestConformance(t *testing.T) { dialect.Apart(t).Run(t) }
 
 func TestANewConnectionMustLeadToTheSameDatabase(t *testing.T) {
 	dialect.ANewConnectionMustLeadToTheSameDatabase(t, true)

@@ -22,10 +22,9 @@ func queueCount(ctx context.Context, tx postgres.Tx, req keelwright.Request) err
 	return errors.Join(postgres.Queue(ctx, tx, add, sqltest.Row(req)), storetest.Verdict(ctx))
 }
 
-// queueing has the shared tests use that handler, until the test ends.
+// queueing has the shared tests use that handler.
 func queueing(t *testing.T) *sqltest.Dialect {
-	usual := dialect.Open
-	t.Cleanup(func() { dialect.Open, dialect.Stall = usual, nil })
+	dialect := dialect.Apart(t)
 	dialect.Open = func(ctx context.Context, dsn string) (sqltest.Store, error) {
 		return postgres.Open(ctx, dsn, queueCount, postgres.WithLockTimeout(250*time.Millisecond))
 	}
@@ -47,7 +46,7 @@ func queueing(t *testing.T) *sqltest.Dialect {
 		})
 		return func() { _ = gate.Rollback() } // if that fails, so has the session with the lock
 	}
-	return &dialect
+	return dialect
 }
 
 func TestConformanceWithQueuedStatements(t *testing.T) { queueing(t).Run(t) }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -51,211 +49,9 @@ func TestAPartWhoseHandlerTookAnotherRoleIsApplied(t *testing.T) {
 	}
 }
 
-func TestADeferredTriggerRunsWithTheHandlersRole(t *testing.T) {
-	db, req := dialect.Database(t), sqltest.Request(1, "k")
-	tenant := "tenant_" + db.Name()
-	db.Do(`CREATE ROLE `+tenant, `GRANT ALL ON SCHEMA `+db.Name()+` TO `+tenant, `CREATE TABLE log (who text)`, `GRANT ALL ON counts, log TO `+tenant,
-		`CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (current_user); RETURN NULL; END'`,
-		`CREATE CONSTRAINT TRIGGER note AFTER INSERT ON counts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()`)
-	store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
-		_, err := tx.Exec(ctx, `SET LOCAL ROLE `+tenant)
-		return errors.Join(err, count(ctx, tx, req))
-	})
-	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
-	if db.Number(`SELECT count(*) FROM log WHERE who = '`+tenant+`'`) != 1 {
-		t.Error("the trigger ran with the service's own role")
-	}
-}
-
-// However its part is sent, and whatever else is done at its service, a handler's check of one tenant's rows must see them.
-func TestAHandlersDeferredTriggerHasItsSettingsInWork(t *testing.T) {
-	for _, timing := range []string{"INITIALLY DEFERRED", "DEFERRABLE INITIALLY IMMEDIATE"} {
-		t.Run(timing, func(t *testing.T) {
-			db, cluster := dialect.Private(t), keelwrighttest.New(t)
-			db.Do(`CREATE ROLE tenant; CREATE SCHEMA acme AUTHORIZATION tenant; CREATE TABLE acme.entries (amount int); CREATE TABLE acme.log (who text)`,
-				`GRANT ALL ON acme.entries, acme.log TO tenant`,
-				`CREATE FUNCTION acme.balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-					IF current_setting('app.tenant', true) = 'acme' THEN
-						IF (SELECT sum(amount) FROM entries) < 0 THEN RAISE 'overdrawn'; END IF;
-						INSERT INTO log VALUES (current_user);
-					END IF;
-					RETURN NULL; END $$`,
-				`CREATE CONSTRAINT TRIGGER balance AFTER INSERT ON acme.entries `+timing+` FOR EACH ROW EXECUTE FUNCTION acme.balance()`)
-			store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
-				_, err := tx.Exec(ctx, `SET LOCAL ROLE tenant; SET LOCAL search_path = acme; SET LOCAL app.tenant = 'acme'; SET CONSTRAINTS balance DEFERRED;
-					INSERT INTO entries VALUES (`+string(req.Payload)+`)`)
-				return err
-			})
-			service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("billing"), store)
-			sqltest.Check(t, err)
-			defer service.Close()
-			cluster.Await("billing")
-			pool, client := store.DB(service), cluster.Client()
-			defer pool.Close()
-			steps := func(amount string, then func(context.Context) error, opts ...keelwright.TxOption) error {
-				_, err := client.Run(t.Context(), func(ctx context.Context) error {
-					if _, err := keelwright.Step(ctx, "billing", []byte(amount)); err != nil {
-						return err
-					}
-					return then(ctx)
-				}, append(opts, keelwright.ReadYourWrites())...)
-				return err
-			}
-			nothing := func(context.Context) error { return nil }
-			ways := map[string]func(amount string) error{
-				"a step":           func(amount string) error { return steps(amount, nothing) },
-				"a step and a key": func(amount string) error { return steps(amount, nothing, keelwright.Key("billing", amount)) },
-				"Exec": func(amount string) error {
-					_, err := client.Exec(t.Context(), []keelwright.Op{{Service: "billing", Payload: []byte(amount)}}, keelwright.ReadYourWrites())
-					return err
-				},
-				"a step and a joined call": func(amount string) error {
-					return steps(amount, func(ctx context.Context) error {
-						var who string
-						err := pool.QueryRowContext(ctx, `SELECT current_user || coalesce(current_setting('app.tenant', true), '')`).Scan(&who)
-						if strings.Contains(who, "tenant") || strings.Contains(who, "acme") {
-							t.Errorf("the joined call ran as %s", who)
-						}
-						return err
-					})
-				},
-			}
-			for way, post := range ways {
-				db.Do(`DELETE FROM acme.log; DELETE FROM acme.entries`)
-				if err := post("5"); err != nil || db.Number(`SELECT count(*) FROM acme.log WHERE who = 'tenant'`) != 1 {
-					t.Errorf("with %s, a credit gave %v, and the trigger did not run once as the tenant", way, err)
-				}
-				if err := post("-50"); err == nil {
-					t.Errorf("with %s, an overdraft was committed", way)
-				}
-			}
-		})
-	}
-}
-
-// SET CONSTRAINTS cannot tell apart two that have one name, so the store must not use it needlessly.
-func TestAStepLeavesAJoinedCallsForeignKeyDeferred(t *testing.T) {
-	db, cluster := dialect.Private(t), keelwrighttest.New(t)
-	db.Do(`CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE early (id int CONSTRAINT parent REFERENCES parents DEFERRABLE)`,
-		`CREATE TABLE late (id int CONSTRAINT parent REFERENCES parents INITIALLY DEFERRED)`)
-	store := open(t, db.DSN, count)
-	service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("billing"), store)
-	sqltest.Check(t, err)
-	defer service.Close()
-	cluster.Await("billing")
-	pool := store.DB(service)
-	defer pool.Close()
-	_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-		if _, err := keelwright.Step(ctx, "billing", []byte("k")); err != nil {
-			return err
-		}
-		_, err := pool.ExecContext(ctx, `INSERT INTO late VALUES (1); INSERT INTO parents VALUES (1)`)
-		return err
-	})
-	sqltest.Check(t, err)
-}
-
-// SET CONSTRAINTS knows a trigger only by its schema and its name.
-func TestAnImmediateTriggerIsNotPutOffWithADeferredOneOfItsName(t *testing.T) {
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE early (n int); CREATE TABLE late (n int); CREATE TABLE noted (n int); CREATE TABLE copied (n int)`,
-		`CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO noted VALUES (NEW.n); RETURN NULL; END'`,
-		`CREATE CONSTRAINT TRIGGER note AFTER INSERT ON early DEFERRABLE FOR EACH ROW EXECUTE FUNCTION note()`,
-		`CREATE CONSTRAINT TRIGGER note AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()`)
-	db := serve(t, cluster, outside.DSN)
-	run := func(statements string) error {
-		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-			if _, err := db.ExecContext(ctx, `INSERT INTO late VALUES (1)`); err != nil {
-				return err
-			}
-			_, err := db.ExecContext(ctx, statements)
-			return err
-		}, keelwright.ReadYourWrites())
-		return err
-	}
-	sqltest.Check(t, run(`INSERT INTO late VALUES (1)`))
-	const insertAndCopy = `INSERT INTO early VALUES (2); INSERT INTO copied SELECT n FROM noted WHERE n = 2`
-	if err := run(insertAndCopy); err == nil || !strings.Contains(err.Error(), "rename") {
-		t.Fatalf("Run = %v, and %d rows were copied", err, outside.Number(`SELECT count(*) FROM copied`))
-	}
-	outside.Do(`ALTER TABLE early RENAME CONSTRAINT note TO note_early`)
-	sqltest.Check(t, run(insertAndCopy))
-	if n := outside.Number(`SELECT count(*) FROM copied`); n != 1 {
-		t.Errorf("%d rows were copied, want 1", n)
-	}
-}
-
-// A foreign key is checked when its parent is written too.
-func TestAForeignKeyIsNotPutOffWithADeferredTriggerOfItsName(t *testing.T) {
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE late (n int); CREATE TABLE parents (n int PRIMARY KEY); CREATE TABLE children (n int CONSTRAINT note REFERENCES parents DEFERRABLE)`,
-		`INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)`, deferredNote)
-	db := serve(t, cluster, outside.DSN)
-	run := func(statements string) error {
-		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-			if _, err := db.ExecContext(ctx, `INSERT INTO late VALUES (1)`); err != nil {
-				return err
-			}
-			_, err := db.ExecContext(ctx, statements)
-			return err
-		}, keelwright.ReadYourWrites())
-		return err
-	}
-	sqltest.Check(t, run(`INSERT INTO late SELECT n FROM parents`)) // the control
-	if err := run(`DELETE FROM parents; INSERT INTO parents VALUES (1)`); err == nil || !strings.Contains(err.Error(), "rename") {
-		t.Errorf("Run = %v, want a refusal", err)
-	}
-}
-
-const deferredNote = `CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-	CREATE CONSTRAINT TRIGGER note AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION nothing()`
-
-func TestACheckWithADeferredTriggersNameDoesNotFailOtherWrites(t *testing.T) {
-	write := func(t *testing.T, check string) {
-		outside, cluster := dialect.Private(t), keelwrighttest.New(t)
-		outside.Do(`CREATE TABLE late (n int); CREATE TABLE other (n int CONSTRAINT `+check+` CHECK (n > 0))`, deferredNote)
-		db := serve(t, cluster, outside.DSN)
-		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-			if _, err := db.ExecContext(ctx, `INSERT INTO late VALUES (1)`); err != nil {
-				return err
-			}
-			_, err := db.ExecContext(ctx, `INSERT INTO late VALUES (2)`)
-			return err
-		}, keelwright.ReadYourWrites())
-		sqltest.Check(t, err)
-	}
-	t.Run("control", func(t *testing.T) { write(t, "positive") })
-	t.Run("namesake", func(t *testing.T) {
-		knownbug.Fails(t, "sql-363")
-		write(t, "note")
-	})
-}
-
-// An order's trigger adds a line and then spends the budget. The line's trigger checks the budget.
-func TestADeferredTriggerWaitsForTheOneThatSetItOff(t *testing.T) {
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE orders (n int); CREATE TABLE lines (n int); CREATE TABLE budget AS SELECT 0 AS n`,
-		`CREATE FUNCTION spend() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO lines VALUES (1); UPDATE budget SET n = n - 1; RETURN NULL; END'`,
-		`CREATE FUNCTION afford() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF (SELECT n FROM budget) < 0 THEN RAISE 'overspent'; END IF; RETURN NULL; END $$`,
-		`CREATE CONSTRAINT TRIGGER spend AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spend()`,
-		`CREATE CONSTRAINT TRIGGER afford AFTER INSERT ON lines INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION afford()`)
-	db := serve(t, cluster, outside.DSN)
-	order := func(ctx context.Context) error {
-		_, err := db.ExecContext(ctx, `INSERT INTO orders VALUES (1)`)
-		return err
-	}
-	if err := order(t.Context()); err == nil { // the control
-		t.Fatal("alone, the order was not refused")
-	}
-	knownbug.Fails(t, "sql-364")
-	if _, err := cluster.Client().Run(t.Context(), order); err == nil || !strings.Contains(err.Error(), "overspent") {
-		t.Errorf("Run = %v, want the trigger's error", err)
-	}
-}
-
 // Alone, that read would have a connection of its own.
 func TestAReadBesideATransactionDoesNotGetItsSettings(t *testing.T) {
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE ROLE tenant`)
 	db := serve(t, cluster, outside.DSN)
 	const settings = `SELECT concat(current_user, ' ', current_setting('search_path'), ' ', current_setting('app.tenant', true))`
@@ -272,7 +68,7 @@ func TestAReadBesideATransactionDoesNotGetItsSettings(t *testing.T) {
 		}
 		return tx.Commit()
 	}
-	sqltest.Check(t, read(t.Context())) // the control
+	sqltest.Check(t, read(keelwright.Outside(t.Context()))) // the control
 	_, err := cluster.Client().Run(t.Context(), read)
 	sqltest.Check(t, err)
 }
@@ -320,7 +116,7 @@ func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
 			}
 			db := serve(t, cluster, dsn)
 			var plain string
-			sqltest.Check(t, db.QueryRow(settings).Scan(&plain))
+			sqltest.Check(t, db.QueryRowContext(keelwright.Outside(t.Context()), settings).Scan(&plain))
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 				for _, key := range []string{"a", "b"} {
 					var joined string
@@ -346,5 +142,93 @@ func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
 			<-hung
 			sqltest.Eventually(t, "a handler that hangs is evicted", func() bool { store.Evict(req.Part); return len(vote) > 0 })
 		})
+	}
+}
+
+// A handler guards "count, then insert" with an advisory lock, which is right in a database of its own. In a
+// joined call the lock for the session ends before the insert can be seen.
+func TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome(t *testing.T) {
+	for _, lock := range []string{"pg_advisory_xact_lock", "pg_advisory_lock", "lock_vessel", "lock_by_rule", "count(*) FROM locking WHERE 1 = "} { // the first is a control
+		t.Run(lock, func(t *testing.T) {
+			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+			outside.Do(`CREATE TABLE bookings (vessel int)`, `CREATE FUNCTION lock_vessel(n int) RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(n)'`,
+				`CREATE TABLE rules AS SELECT 'SELECT pg_advisory_lock($1)' AS text`,
+				`CREATE FUNCTION lock_by_rule(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM rules) USING n; END'`,
+				`CREATE VIEW locking AS SELECT pg_advisory_lock(1)::text`)
+			db := serve(t, cluster, outside.DSN)
+
+			bookTheOnlySlot := func(ctx context.Context) error {
+				conn, err := db.Conn(ctx)
+				if err != nil {
+					return err
+				}
+				defer conn.Close()
+				tx, err := conn.BeginTx(ctx, nil)
+				if err != nil {
+					return err
+				}
+				defer conn.ExecContext(ctx, `SELECT pg_advisory_unlock_all()`)
+				defer tx.Rollback()
+				if _, err := tx.Exec(`SELECT ` + lock + `(1)`); err != nil {
+					return err
+				}
+				var sold int
+				if err := tx.QueryRow(`SELECT count(*) FROM bookings`).Scan(&sold); err != nil || sold > 0 {
+					return errors.Join(err, errors.New("sold out"))
+				}
+				_, err = tx.Exec(`INSERT INTO bookings VALUES (1)`)
+				return errors.Join(err, tx.Commit())
+			}
+			client := cluster.Client()
+			book := func() error { return bookTheOnlySlot(keelwright.Outside(t.Context())) }
+			if err := errors.Join(book(), book()); outside.Number(`SELECT count(*) FROM bookings`) != 1 {
+				t.Fatalf("outside a transaction: %v", err)
+			}
+			outside.Do(`DELETE FROM bookings`)
+
+			// The second booking comes while the first is calling some other service.
+			_, _ = client.Run(t.Context(), func(ctx context.Context) error {
+				err := bookTheOnlySlot(ctx)
+				_, _ = client.Run(t.Context(), bookTheOnlySlot, keelwright.ReadYourWrites())
+				return err
+			}, keelwright.ReadYourWrites())
+			if n := outside.Number(`SELECT count(*) FROM bookings`); n > 1 || n == 0 && lock == "pg_advisory_xact_lock" {
+				t.Errorf("a vessel with 1 slot has %d bookings", n)
+			}
+		})
+	}
+}
+
+// docs/guides/joining.md says that asking for more than READ COMMITTED is an error. Here the service's role asks for it.
+func TestAJoinedCallDoesNotGetLessIsolationThanItsRole(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	role := "strict_" + outside.Name()
+	outside.Do(`CREATE ROLE `+role+` LOGIN SUPERUSER`, `ALTER ROLE `+role+` SET default_transaction_isolation = serializable`)
+	db := serve(t, cluster, outside.DSN+"&user="+role)
+	var plain, joined string
+	sqltest.Check(t, db.QueryRowContext(keelwright.Outside(t.Context()), `SHOW transaction_isolation`).Scan(&plain))
+	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+		return db.QueryRowContext(ctx, `SHOW transaction_isolation`).Scan(&joined)
+	})
+	if err == nil && joined != plain {
+		t.Errorf("the pool's statements are %s, and a joined one was %s with no error", plain, joined)
+	}
+}
+
+// PREPARE TRANSACTION has the handler's role, which then owns the part. The replica that finishes it has not seen that.
+func TestAnotherReplicaFinishesAPartThatAnotherRoleOwns(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	service, tenant := "service_"+db.Name(), "tenant_"+db.Name()
+	db.Do(`CREATE ROLE `+tenant, `CREATE ROLE `+service+` LOGIN IN ROLE `+tenant, `GRANT ALL ON SCHEMA `+db.Name()+` TO `+tenant, `GRANT ALL ON counts TO `+tenant)
+	replica := func() *postgres.Store {
+		return open(t, db.DSN+"&user="+service, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+			_, err := tx.Exec(ctx, `SET LOCAL ROLE `+tenant)
+			return errors.Join(err, count(ctx, tx, req))
+		})
+	}
+	one, other, kept, dropped := replica(), replica(), sqltest.Request(1, "a"), sqltest.Request(2, "b")
+	sqltest.Check(t, errors.Join(one.Prepare(ctx, kept), one.Prepare(ctx, dropped), other.Commit(ctx, kept.Part), other.Abort(ctx, dropped.Part)))
+	if db.WantTotal(1); sqltest.Holds(t, other, dropped.Part) { // which also needs the connection to have its own role back
+		t.Error("the aborted part is still held")
 	}
 }

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -21,14 +22,19 @@ func limitWaitsForSilentHosts(config *pgxpool.Config) {
 
 	config.BeforeConnect = func(_ context.Context, own *pgx.ConnConfig) error {
 		var connected atomic.Bool // after which the driver dials only to cancel
-		own.AfterConnect = func(context.Context, *pgconn.PgConn) error {
+		var preparing atomic.Bool
+		own.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
 			connected.Store(true)
+			conn.CustomData()[preparingKey] = &preparing
 			return nil
 		}
 		dial := own.DialFunc
 		own.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 			if !connected.Load() {
 				return dial(ctx, network, address)
+			}
+			if preparing.Load() {
+				return nil, errors.New("a deferred trigger could catch the cancel, and the part be held without its write")
 			}
 			ctx, cancel := context.WithTimeout(ctx, hosts.Limit)
 			defer cancel()
@@ -46,6 +52,9 @@ func limitWaitsForSilentHosts(config *pgxpool.Config) {
 		}
 	}
 }
+
+// preparingKey is a key in a connection's custom data, for a flag that keeps the driver from cancelling; see [waiter.watchPrepare].
+const preparingKey = "keelwright: preparing"
 
 func closeSoon(conn net.Conn) { time.AfterFunc(hosts.Limit, func() { _ = conn.Close() }) }
 

@@ -9,18 +9,17 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
 )
 
-func TestWorkAmongReplicas(t *testing.T) { dialect.Work(t) }
+func TestWorkAmongReplicas(t *testing.T) { dialect.Apart(t).Work(t) }
 
-func TestJoinedStatements(t *testing.T) { dialect.Joined(t, postgres.OpenDB) }
+func TestJoinedStatements(t *testing.T) { dialect.Apart(t).Joined(t, postgres.OpenDB) }
 
 func TestJoinedSQLMeansWhatItDoesAlone(t *testing.T) {
-	dialect.JoinedSQLMeansWhatItDoesAlone(t, postgres.OpenDB)
+	dialect.Apart(t).JoinedSQLMeansWhatItDoesAlone(t, postgres.OpenDB)
 }
 
 func serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
@@ -141,8 +140,7 @@ func TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction(t *testing.T) {
 
 // The same, where the function is old, and only the way to it comes and goes.
 func TestAWriteIsNotDroppedThroughAViewThatComesAndGoes(t *testing.T) {
-	knownbug.Fails(t, "sql-142")
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
 	outside.Do(`INSERT INTO counts VALUES ('k', 0)`,
 		`CREATE FUNCTION add_beside() RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END'`)
 	db := serve(t, cluster, outside.DSN)
@@ -159,6 +157,42 @@ func TestAWriteIsNotDroppedThroughAViewThatComesAndGoes(t *testing.T) {
 	}, keelwright.ReadYourWrites())
 	if err == nil {
 		outside.WantTotal(1)
+	}
+}
+
+// The server would refuse the write, and the function would catch that.
+func TestAWriteIsNotDroppedBesideAReadOnlyTransaction(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE FUNCTION add_quietly() RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO counts VALUES ('k', 1); EXCEPTION WHEN OTHERS THEN END $$`)
+	db := serve(t, cluster, outside.DSN)
+	for _, byOption := range []bool{true, false} {
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			tx, err := db.BeginTx(ctx, &sql.TxOptions{ReadOnly: byOption})
+			sqltest.Check(t, err)
+			defer tx.Rollback()
+			if byOption {
+				sqltest.Check(t, exec(ctx, db, `SELECT * FROM counts`)) // the control
+			} else {
+				sqltest.Check(t, exec(ctx, tx, `SET TRANSACTION READ ONLY`))
+			}
+			if exec(ctx, db, `SELECT add_quietly()`) == nil || exec(ctx, tx, change) == nil {
+				t.Error("the write beside the transaction was dropped, or one in it was allowed")
+			}
+			return nil
+		})
+		sqltest.Check(t, err)
+	}
+}
+
+// The server would only warn of it, and the insert would be kept though nothing commits it.
+func TestBeginIsRefusedAnywhereInAStatement(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db, client := serve(t, cluster, outside.DSN), cluster.Client()
+	sqltest.Check(t, joinStatements(t, client, db, `DO $$ BEGIN PERFORM 1; BEGIN END; END $$; SELECT '; begin' AS start`)) // the control
+	for _, begin := range []string{`BEGIN`, `SELECT 1; BEGIN`, `/* a /* b */ */ START TRANSACTION`} {
+		if err := joinStatements(t, client, db, begin+"; "+change); !strings.Contains(fmt.Sprint(err), "cannot have BEGIN") {
+			t.Errorf("after %s, Run = %v", begin, err)
+		}
 	}
 }
 
@@ -308,7 +342,7 @@ func TestSetConfigMayBeMadeLocalByAParameter(t *testing.T) {
 				return err
 			}
 			_, err = tx.Exec(`INSERT INTO counts VALUES (current_setting($1), 1)`, "app.tenant")
-			return errors.Join(err, tx.Commit())
+			return errors.Join(err, tx.Commit(), exec(ctx, db, `SELECT 1`)) // only a later transaction can lose a setting
 		}, keelwright.ReadYourWrites())
 		if isLocal != (err == nil) {
 			t.Errorf("with %t, Run = %v", isLocal, err)

@@ -46,10 +46,18 @@ func New(kind Kind, settings ...string) (*Server, error) {
 	return create(kind, Address.installer, settings)
 }
 
+// NewFrom is New, with the programs of another version, which are in the given directory.
+func NewFrom(programs string, kind Kind, settings ...string) (*Server, error) {
+	return (&Server{Address: Address{Kind: kind, programs: programs}, settings: settings}).create(Address.installer)
+}
+
 func create(kind Kind, installer func(Address) []string, settings []string) (*Server, error) {
-	s := &Server{Address: Address{Kind: kind}, settings: settings}
+	return (&Server{Address: Address{Kind: kind}, settings: settings}).create(installer)
+}
+
+func (s *Server) create(installer func(Address) []string) (*Server, error) {
 	if !slices.Contains(sql.Drivers(), s.driver()) {
-		return nil, fmt.Errorf("starting %s needs the database/sql driver %q, which this program does not import", kind, s.driver())
+		return nil, fmt.Errorf("starting %s needs the database/sql driver %q, which this program does not import", s.Kind, s.driver())
 	}
 	var err error
 	if s.Dir, err = os.MkdirTemp("", "keelwright-db-"); err != nil {

@@ -60,10 +60,23 @@ func (d *Dialect) Main(m *testing.M) {
 
 // Apart makes a test parallel, and gives it a dialect whose server no other test shares, and has any further settings.
 func (d *Dialect) Apart(t *testing.T, settings ...string) *Dialect {
+	return d.apart(t, "", settings...)
+}
+
+// OfVersion is Apart, with a major version of PostgreSQL that scripts/test installs.
+func (d *Dialect) OfVersion(t *testing.T, version string) *Dialect {
+	programs := os.Getenv("KEELWRIGHT_TEST_POSTGRES_" + version)
+	if programs == "" {
+		t.Skipf("run scripts/test, or set KEELWRIGHT_TEST_POSTGRES_%s to a directory with initdb and postgres", version)
+	}
+	return d.apart(t, programs)
+}
+
+func (d *Dialect) apart(t *testing.T, programs string, settings ...string) *Dialect {
 	t.Parallel()
 	return &Dialect{Kind: d.Kind, Open: d.Open, Prepare: d.Prepare, Commit: d.Commit, Stall: d.Stall,
 		server: sync.OnceValues(func() (*localdb.Server, error) {
-			server, err := localdb.New(d.Kind, settings...)
+			server, err := localdb.NewFrom(programs, d.Kind, settings...)
 			if err == nil {
 				t.Cleanup(func() { Check(t, server.Close()) })
 			}

@@ -2,19 +2,29 @@ package sqlwork
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 )
 
 var (
-	errNeedsTx      = errors.New("a savepoint or a cursor needs a database transaction: begin one first")
-	errOurSavepoint = errors.New("the savepoint named keelwright is Keelwright's own: choose another name")
+	errNeedsTx      = needsTx{}
+	errOurSavepoint = errors.New("a savepoint whose name begins with keelwright is Keelwright's own: choose another name")
 	errReadOnly     = errors.New("a read-only database transaction in a Keelwright transaction can run only queries that do not write: begin it without ReadOnly")
 )
+
+// needsTx has the code that PostgreSQL would give, by which an application knows that it may go on.
+type needsTx struct{}
+
+func (needsTx) Error() string {
+	return "a savepoint or a cursor needs a database transaction: begin one first"
+}
+func (needsTx) SQLState() string { return "25P01" }
 
 // checkScope refuses a statement that the application's transaction, or the lack of one, would stop in a database of its
 // own. The server would let it through, since it sees only the work's.
 func (s *Session) checkScope(in *tx, query string) error {
-	mustOnlyRead := in != nil && in.readOnly && s.dialect.ReadOnly == ""
+	mustOnlyRead := in != nil && in.readOnly && s.dialect.Commits == nil
 	if !mustOnlyRead && !Mentions(query, "savepoint", "rollback", "release", "declare") {
 		return nil
 	}
@@ -23,7 +33,7 @@ func (s *Session) checkScope(in *tx, query string) error {
 	switch {
 	case in == nil && (isSavepoint || t.At(0) == "declare" && !t.Has("with", "hold")):
 		return errNeedsTx
-	case isSavepoint && t.Has("keelwright"):
+	case isSavepoint && slices.ContainsFunc(t, func(token string) bool { return strings.HasPrefix(token, "keelwright") }):
 		return s.fail(errOurSavepoint)
 	case isSavepoint:
 		in.nested = true
@@ -59,4 +69,13 @@ func FindWrite(t Tokens) error {
 		}
 	}
 	return nil
+}
+
+// CheckIsolation takes the level that the application's own connections get by default, or "" if none was chosen.
+func CheckIsolation(level string) error {
+	if level == "" || strings.HasPrefix(strings.ToLower(level), "read") {
+		return nil
+	}
+	return fmt.Errorf("the work of a Keelwright transaction runs at READ COMMITTED, and the application, the connection string, the role or the server asks for the isolation level %s: "+
+		"lock the rows that you read, and then ask for READ COMMITTED there or in the connection string", level)
 }

@@ -4,77 +4,19 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
-	"github.com/keelwright/keelwright/store/internal/sqlwork"
 	"github.com/keelwright/keelwright/store/postgres"
 )
 
-func TestCodeInCIsRefusedOnlyWhereItIsReachedAndNotTrusted(t *testing.T) {
-	for _, version := range []string{"the usual", "14", "18"} {
-		t.Run(version, func(t *testing.T) {
-			if programs := os.Getenv("KEELWRIGHT_TEST_POSTGRES_" + version); programs != "" {
-				t.Setenv(localdb.PostgresPrograms, programs)
-			} else if version != "the usual" {
-				t.Skipf("run scripts/test, or set KEELWRIGHT_TEST_POSTGRES_%s to a directory with initdb and postgres", version)
-			}
-			outside, cluster := dialect.Private(t), keelwrighttest.New(t)
-			// With another name, citext stands for any extension that has a type, casts, operators, aggregates and an index.
-			outside.Do(`CREATE EXTENSION citext; UPDATE pg_extension SET extname = 'stranger' WHERE extname = 'citext'`,
-				`CREATE EXTENSION refint; CREATE EXTENSION dblink; CREATE EXTENSION tablefunc`,
-				`CREATE EXTENSION pgcrypto; CREATE EXTENSION hstore; CREATE EXTENSION btree_gist; CREATE EXTENSION pg_stat_statements`,
-				`CREATE TYPE span AS RANGE (subtype = float8); CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int)`,
-				`CREATE TABLE users (email citext); CREATE TABLE lists (emails citext[]); CREATE VIEW emails AS SELECT email::text FROM users`,
-				`CREATE TABLE notes (k text); CREATE TABLE later (k text); INSERT INTO counts VALUES ('k', 1)`,
-				`CREATE TRIGGER checked AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION check_primary_key('k', 'counts', 'k')`,
-				`CREATE FUNCTION setting(text) RETURNS text LANGUAGE internal AS 'show_config_by_name'`,
-				`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = setting)`,
-				// The server has the name, but nothing of its own fits such a call.
-				`CREATE FUNCTION area(citext, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'; ALTER EXTENSION stranger ADD FUNCTION area(citext, text, bool)`)
-			db := serve(t, cluster, outside.DSN)
-			want := func(isRefused bool, statements ...string) {
-				t.Helper()
-				for _, statement := range statements {
-					_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-						_, err := db.ExecContext(ctx, statement)
-						return err
-					})
-					if isRefused && !strings.Contains(fmt.Sprint(err), sqlwork.Trusted) || !isRefused && err != nil {
-						t.Errorf("%s gave %v", statement, err)
-					}
-				}
-			}
-			want(false, `SELECT max(k), replace('a', 'a', 'b'), total(1), span(1, 2) FROM counts WHERE k = 'k' OR k LIKE 'a%'`,
-				`SELECT digest('a', 'sha256'), 'a=>1'::hstore -> 'a'`, `INSERT INTO later VALUES ('a')`,
-				`SELECT * FROM crosstab('SELECT k, k, k FROM counts', 'SELECT ''k''') AS (a text, b text)`)
-			outside.Do(`ALTER TABLE later ADD email citext`)
-			byExtension := []string{`SELECT 'a'::citext = 'A'`, `SELECT citext_eq('a', 'A')`, `SELECT max(email) FROM users`, `INSERT INTO users VALUES ('a')`,
-				`SELECT * FROM lists`, `SELECT * FROM emails`, `SELECT * FROM later`, `SELECT area('app.tenant', 'east', true)`}
-			byFunction := []string{`SELECT setting('timezone')`, `SELECT ### 'timezone'`, `INSERT INTO notes VALUES ('k')`}
-			want(true, append(byExtension, byFunction...)...)
-			want(true, `SELECT dblink_get_connections()`, `SELECT * FROM crosstab('SELECT k, k, k FROM counts', (SELECT k FROM notes)) AS (a text, b text)`)
-
-			outside.Do(`COMMENT ON EXTENSION stranger IS 'keelwright:trusted'`)
-			want(false, byExtension...)
-			want(true, byFunction...)
-			outside.Do(`COMMENT ON FUNCTION setting IS 'keelwright:trusted'; COMMENT ON FUNCTION check_primary_key IS 'keelwright:trusted'`)
-			want(false, byFunction...)
-		})
-	}
-}
-
-// The function sets app.tenant for the session under a name that no text shows, and the store would undo that before the next statement.
-func TestCodeThatIsNewerThanTheWorkIsJudgedToo(t *testing.T) {
+// The function sets app.tenant for the session under a name that no text shows. The next statement needs that.
+func TestCodeThatIsNewerThanTheWorkLosesNoSetting(t *testing.T) {
 	const inC = `CREATE OR REPLACE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'`
 	lose := func(t *testing.T, create string, beforeVote ...string) {
 		outside, cluster := dialect.Private(t), keelwrighttest.New(t)
@@ -138,8 +80,7 @@ func TestWorkDoesNotCommitWithoutTheCareThatNewCodeNeeds(t *testing.T) {
 
 // The function is old, and only the way to it comes and goes.
 func TestASettingIsNotLostThroughAnOperatorThatComesAndGoes(t *testing.T) {
-	knownbug.Fails(t, "sql-172")
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE FUNCTION configure(text, text) RETURNS text LANGUAGE sql AS 'SELECT set_config($1, $2, false)'`)
 	db := serve(t, cluster, outside.DSN)
 	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
@@ -161,7 +102,7 @@ func TestASettingIsNotLostThroughAnOperatorThatComesAndGoes(t *testing.T) {
 
 // A migration costs nothing to work that uses only what its connection has used before, or that is the migration itself.
 func TestWorkCommitsThoughRoutinesThatItDoesNotUseComeAndGo(t *testing.T) {
-	db, ctx := dialect.Private(t), t.Context()
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
 	store := open(t, db.DSN, count, postgres.WithConnections(1))
 	for n, migration := range []string{``, ``, `CREATE FUNCTION other() RETURNS int RETURN 1; DROP FUNCTION other`} {
 		work, req := joinedWork(t, store, `INSERT INTO counts VALUES (random()::text, 1)`), sqltest.Request(uint32(n+1), "")
@@ -175,7 +116,7 @@ func TestWorkCommitsThoughRoutinesThatItDoesNotUseComeAndGo(t *testing.T) {
 
 // Some applications never stop making temporary things, and the server analyzes its own catalog.
 func TestWorkCommitsBesideEndlessTemporaryFunctionsAndTables(t *testing.T) {
-	db, ctx := dialect.Private(t), t.Context()
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
 	store := open(t, db.DSN, count, postgres.WithConnections(1))
 	other, err := db.Conn(ctx)
 	sqltest.Check(t, err)
@@ -260,47 +201,45 @@ func TestABurstOfChangesHidesNoRoutineThatComesAndGoes(t *testing.T) {
 		set(t, ``, `DROP FUNCTION configure`, strings.Replace(burst, "TEMP ", "", 1))
 	})
 	t.Run("a setting, where the schema ends as it began", func(t *testing.T) {
-		knownbug.MayFail(t, "sql-172") // the session may keep up with the burst
 		set(t, ``, `DROP FUNCTION configure`, burst)
 	})
 }
 
-// Each statement names no type, and only functions and operators that the server has too. Yet the server picks the extension's.
-func TestCodeInCIsRefusedThoughTheServerHasItsName(t *testing.T) {
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
-	outside.Do(`CREATE EXTENSION citext; UPDATE pg_extension SET extname = 'stranger' WHERE extname = 'citext'`)
-	db := serve(t, cluster, outside.DSN)
-	run := func(statement string) error {
-		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-			_, err := db.ExecContext(ctx, statement)
-			return err
+func TestAnyExtensionRunsAndLosesNoSetting(t *testing.T) {
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
+	// With another name, citext stands for any extension that has a type, casts, operators, aggregates and an index.
+	outside.Do(`CREATE EXTENSION citext; UPDATE pg_extension SET extname = 'stranger' WHERE extname = 'citext'`,
+		`CREATE EXTENSION dblink; CREATE TABLE users (email citext)`,
+		`CREATE FUNCTION area(citext, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'; ALTER EXTENSION stranger ADD FUNCTION area(citext, text, bool)`)
+	db, client := serve(t, cluster, outside.DSN), cluster.Client()
+	sqltest.Check(t, joinStatements(t, client, db, `INSERT INTO users VALUES ('a')`, `SELECT dblink_get_connections()`,
+		`INSERT INTO counts SELECT max(email), 1 FROM users WHERE email = 'A'`))
+	outside.WantTotal(1)
+	wantSettingObeyedOrRefused(t, outside, client, db, `SELECT area('app.nowhere', '7', false)`)
+}
+
+// The store's statements and the catalog differ between versions. The variables name the directories of their programs.
+func TestJoinedSQLWorksOnTheOldestAndNewestPostgreSQL(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{"14", "18"} {
+		t.Run(version+"/random programs", func(t *testing.T) { dialect.OfVersion(t, version).JoinedSQLMeansWhatItDoesAlone(t, postgres.OpenDB) })
+		t.Run(version+"/deferred triggers", func(t *testing.T) { deferredTriggersCascade(t, dialect.OfVersion(t, version)) })
+		t.Run(version+"/settings", func(t *testing.T) { localSettingsEnd(t, dialect.OfVersion(t, version)) })
+		t.Run(version+"/ordinary calls", func(t *testing.T) {
+			outside, cluster := dialect.OfVersion(t, version).Database(t), keelwrighttest.New(t)
+			outside.Do(`CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION pg_trgm`,
+				`CREATE TABLE users (email citext, tags hstore, tenant text DEFAULT current_setting('app.tenant')) PARTITION BY LIST (email)`,
+				`CREATE TABLE some_users PARTITION OF users DEFAULT; CREATE TABLE some_users_log (email text)`,
+				`ALTER TABLE users ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON users USING (tenant = current_setting('app.tenant'))`,
+				`CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+					EXECUTE format('INSERT INTO %I (email) VALUES ($1)', TG_TABLE_NAME || '_log') USING NEW.email; RETURN NULL; END $$`,
+				`CREATE TRIGGER audit AFTER INSERT ON users FOR EACH ROW EXECUTE FUNCTION audit()`,
+				`CREATE FUNCTION chore(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 1; END'`,
+				`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = chore)`)
+			sqltest.Check(t, joinStatements(t, cluster.Client(), serve(t, cluster, outside.DSN),
+				`SET LOCAL app.tenant = 'acme'; SET LOCAL pg_trgm.similarity_threshold = 1; INSERT INTO users VALUES ('A@example.com', 'a=>1')`,
+				`INSERT INTO counts SELECT 'k', count(*) FROM some_users_log WHERE email % 'a@example.org'`, `SELECT ### 'SELECT 1'`))
+			outside.WantTotal(1)
 		})
-		return err
-	}
-	const control = `SELECT 'a' = 'b', pg_catalog.strpos('a', 'b'), c.max FROM (SELECT 1 AS max) AS c`
-	function := func(name, rest string) string {
-		return `CREATE FUNCTION ` + name + rest + `; ALTER EXTENSION stranger ADD FUNCTION ` + strings.Replace(name, " DEFAULT ''", "", 1) + `; `
-	}
-	const compares = ` RETURNS bool LANGUAGE internal AS 'texteq'`
-	for _, c := range []struct{ add, statement string }{
-		{``, `SELECT ` + outside.Name() + `.strpos('a', 'A')`},
-		{``, `SELECT 'a' OPERATOR(` + outside.Name() + `.=) 'A'`},
-		{`CREATE OPERATOR <-> (LEFTARG = citext, RIGHTARG = citext, FUNCTION = citext_eq); ALTER EXTENSION stranger ADD OPERATOR <-> (citext, citext)`, `SELECT 'a' <-> 'A'`},
-		{function(`starts_with(whole citext, part citext)`, compares), `SELECT starts_with(whole => 'a', part => 'a')`},
-		{function(`string_to_array(citext, text DEFAULT '')`, compares), `SELECT string_to_array('a')`},
-		{function(`from_number(int)`, ` RETURNS citext LANGUAGE internal AS 'to_hex32'`) +
-			`CREATE CAST (int AS citext) WITH FUNCTION from_number AS IMPLICIT; ALTER EXTENSION stranger ADD CAST (int AS citext)`, `SELECT strpos(1, 1)`},
-	} {
-		if err := run(control); err != nil {
-			t.Fatalf("before %s, the control gave %v", c.statement, err)
-		}
-		outside.Do(c.add, c.statement)
-		if err := run(c.statement); !strings.Contains(fmt.Sprint(err), sqlwork.Trusted) {
-			t.Errorf("%s gave %v", c.statement, err)
-		}
-	}
-	outside.Do(`COMMENT ON EXTENSION stranger IS 'keelwright:trusted'`)
-	if err := run(`SELECT strpos(1, 1), 'a' <-> 'A'`); err != nil {
-		t.Errorf("once the extension was trusted: %v", err)
 	}
 }

@@ -1,0 +1,186 @@
+package postgres
+
+import (
+	"context"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/singleflight"
+)
+
+// codeLife is how long a reading of the catalog is used. No part reads the catalog itself, since that can take longer than all the rest of it.
+const codeLife = time.Second
+
+// code is what the store knows of a database's routines, views, policies and triggers. It only ever makes the store take more
+// care at one of the application's commits. What it lacks is left until the vote, as it would be in any one transaction.
+type code struct {
+	version string
+	read    time.Time // just before that was
+
+	deferring    bool // some trigger of the application's can wait for the commit
+	constraining bool // some routine has SET CONSTRAINTS
+
+	watched  []string        // the settings that change what a statement does, and those that the code names
+	settable map[string]bool // has each of the server's own settings, and says whether work may put it back
+
+	// These report whether some SQL names code that leads to a local setting, and to one whose name is built.
+	reachesSetter, reachesBuilder func(sql string) bool
+}
+
+const (
+	// codeVersion changes with any of the code.
+	codeVersion = `SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin FROM pg_catalog.pg_proc WHERE oid >= 16384
+		UNION ALL SELECT xmin FROM pg_catalog.pg_rewrite WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_policy
+		UNION ALL SELECT xmin FROM pg_catalog.pg_attrdef UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE NOT tgisinternal) AS code`
+
+	isDeferring = `EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND tgname <> 'keelwright_guard')`
+
+	// changesMeaning picks the rows of pg_settings that change what a statement does.
+	changesMeaning = `name !~ 'timeout$|^client_min_messages$|^transaction_|^plpgsql[.]'
+		AND (category ~ '^(Client Connection Defaults|Version and Platform)' OR name LIKE '%.%' AND context = 'user')`
+
+	// readSettings leaves alone those that the store itself makes for the length of the work.
+	readSettings = `SELECT lower(name), name !~ '^idle_in_transaction|transaction_read_only|^transaction_(isolation|deferrable)|^client_min_messages$|^trace_notify$'
+			AND (context = 'user' OR name = 'session_replication_role' AND current_setting('is_superuser')::bool), ` + changesMeaning + `
+		FROM pg_catalog.pg_settings`
+
+	// readCode has the name by which a statement reaches each piece of code, its text, and its tree if that uses a setting.
+	// The server would wait for a lock on an expression's tables to print it, so the tree is read as it is stored.
+	readCode = `SELECT lower(name), text, CASE WHEN tree ~ ':funcid (207[78]|3294) ' THEN tree ELSE '' END FROM (
+		SELECT proname, prosrc, concat(proargdefaults, prosqlbody) FROM pg_catalog.pg_proc WHERE oid >= 16384 AND proname !~ '^keelwright_'
+		UNION ALL SELECT relname, concat(proname), concat(tree) FROM (
+			SELECT ev_class, 0::oid, concat(ev_qual, ev_action) FROM pg_catalog.pg_rewrite WHERE oid >= 16384
+			UNION ALL SELECT polrelid, 0::oid, concat(polqual, polwithcheck) FROM pg_catalog.pg_policy
+			UNION ALL SELECT adrelid, 0::oid, adbin::text FROM pg_catalog.pg_attrdef
+			UNION ALL SELECT tgrelid, tgfoid, tgqual::text FROM pg_catalog.pg_trigger WHERE NOT tgisinternal AND tgname !~ '^keelwright_'
+		) AS attached (relation, routine, tree) JOIN pg_catalog.pg_class c ON c.oid = relation LEFT JOIN pg_catalog.pg_proc p ON p.oid = routine
+	) AS code (name, text, tree)`
+)
+
+// A codeReader keeps a recent reading.
+type codeReader struct {
+	latest  atomic.Pointer[code]
+	reading singleflight.Group
+}
+
+// code returns a reading that is younger than codeLife. A busy store does not wait for one.
+func (s *Store) code(ctx context.Context) (*code, error) {
+	known := s.codes.latest.Load()
+	if known != nil && time.Since(known.read) < codeLife/2 {
+		return known, nil
+	}
+	reading := s.codes.reading.DoChan("", func() (any, error) { return s.readCode() })
+	if known != nil && time.Since(known.read) < codeLife {
+		return known, nil
+	}
+	select {
+	case result := <-reading:
+		return result.Val.(*code), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Store) readCode() (*code, error) {
+	ctx, cancel := s.watch.Bound(context.Background())
+	defer cancel()
+	c := &code{read: time.Now(), settable: map[string]bool{"role": true, "session_authorization": true}}
+	if err := s.outcomes.QueryRow(ctx, codeVersion).Scan(&c.version); err != nil {
+		return nil, err
+	}
+	if known := s.codes.latest.Load(); known != nil && known.version == c.version {
+		same := *known
+		same.read = c.read
+		s.codes.latest.Store(&same)
+		return &same, nil
+	}
+
+	var b pgx.Batch
+	var name, text, tree string
+	var isSettable, matters bool
+	var setters, builders []string
+	texts := map[string]string{}
+	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
+	b.Queue(`SELECT ` + isDeferring).QueryRow(func(row pgx.Row) error { return row.Scan(&c.deferring) })
+	eachRow(b.Queue(readSettings), []any{&name, &isSettable, &matters}, func() error {
+		if c.settable[name] = isSettable; matters {
+			c.watched = append(c.watched, c.unseen(c.watched, []string{name})...)
+		}
+		return nil
+	})
+	eachRow(b.Queue(readCode), []any{&name, &text, &tree}, func() error {
+		text += " " + settingCallsIn(tree)
+		if setsLocally(text) {
+			setters = append(setters, name)
+		}
+		names, builds := settingsIn(text, nil)
+		if c.watched = append(c.watched, c.unseen(c.watched, names)...); builds {
+			builders = append(builders, name)
+		}
+		c.constraining = c.constraining || setsConstraints(text)
+		texts[name] += " " + text
+		return nil
+	})
+	if err := s.outcomes.SendBatch(ctx, &b).Close(); err != nil {
+		return nil, err
+	}
+	c.reachesSetter, c.reachesBuilder = reaches(setters, maps.Clone(texts)), reaches(builders, texts)
+	s.codes.latest.Store(c)
+	return c, nil
+}
+
+var setsConstraints = regexp.MustCompile(`(?is)\bset` + comment + `+constraints\b`).MatchString
+
+// unseen returns those names that are not in a list, and are settings that work may put back.
+func (c *code) unseen(list, names []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool {
+		isSettable, isServers := c.settable[name]
+		isCustom := !isServers && strings.Contains(name, ".") && !strings.HasPrefix(name, "keelwright.")
+		return !isSettable && !isCustom || slices.Contains(list, name)
+	})
+}
+
+// reaches returns a test for some names, and for those whose texts lead to them. It takes all of these out of the texts.
+func reaches(names []string, texts map[string]string) (test func(sql string) bool) {
+	test = func(string) bool { return false }
+	for quoted := []string{}; len(names) > 0; {
+		for _, name := range names {
+			quoted = append(quoted, regexp.QuoteMeta(strings.ToValidUTF8(name, "\uFFFD")))
+			delete(texts, name)
+		}
+		test, names = regexp.MustCompile(`(?i)(?:^|\W)(?:`+strings.Join(quoted, "|")+`)(?:\W|$)`).MatchString, nil
+		for name, text := range texts {
+			if test(text) {
+				names = append(names, name)
+			}
+		}
+	}
+	return test
+}
+
+// storedCall matches a call of set_config, which is 2078, or of current_setting, with the bytes of its first argument if that is a constant.
+var storedCall = regexp.MustCompile(`:funcid (207[78]|3294) [^{]*(?:\{CONST [^}[]*\[([^]]*))?`)
+
+// settingCallsIn gives the calls in a stored tree as SQL.
+func settingCallsIn(tree string) (sql string) {
+	const header = 4 // a string's first bytes are its length
+	for _, match := range storedCall.FindAllStringSubmatch(tree, -1) {
+		var name []byte
+		for _, number := range strings.Fields(match[2]) {
+			n, _ := strconv.Atoi(number) // the server wrote it
+			name = append(name, byte(n))
+		}
+		function := "current_setting"
+		if match[1] == "2078" {
+			function = "set_config"
+		}
+		sql += function + "('" + string(name[min(header, len(name)):]) + "', ) "
+	}
+	return sql
+}

@@ -1,0 +1,107 @@
+package postgres_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres"
+)
+
+const insertCount, updateCount = `INSERT INTO counts VALUES ($1, 1)`, `UPDATE counts SET n = n + 1 WHERE k = $1`
+
+// twoStatements is a handler that runs the statements which its payload asks for.
+func twoStatements(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+	key := string(req.Payload[1:])
+	exec := func(statement string) error {
+		_, err := tx.Exec(ctx, statement, key)
+		return err
+	}
+	switch req.Payload[0] {
+	case 'i':
+		return exec(insertCount)
+	case 'u':
+		return exec(updateCount)
+	case 'q':
+		return errors.Join(postgres.Queue(ctx, tx, insertCount, key), postgres.Queue(ctx, tx, updateCount, key))
+	}
+	return errors.Join(exec(insertCount), exec(updateCount))
+}
+
+type execer interface {
+	ExecContext(context.Context, string, ...any) (sql.Result, error)
+}
+
+func joinTwoStatements(ctx context.Context, via execer, key string) error {
+	_, insertErr := via.ExecContext(ctx, insertCount, key)
+	_, updateErr := via.ExecContext(ctx, updateCount, key)
+	return errors.Join(insertErr, updateErr)
+}
+
+// A way is an interface. It runs in Run, unless it has only a payload. The journal has the figures of 28b0bb78, and no limit is above those.
+var ways = []struct {
+	name    string
+	limit   sqltest.Cost
+	payload string
+	run     func(ctx context.Context, db *sql.DB, key string) error
+}{
+	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 13, RoundTrips: 4, Flushes: 2}},
+	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 13, RoundTrips: 3, Flushes: 2}},
+	{name: "steps", limit: sqltest.Cost{Statements: 28, RoundTrips: 8, Flushes: 2}, run: func(ctx context.Context, _ *sql.DB, key string) error {
+		_, insertErr := keelwright.Step(ctx, "yard", []byte("i"+key))
+		_, updateErr := keelwright.Step(ctx, "yard", []byte("u"+key))
+		return errors.Join(insertErr, updateErr)
+	}},
+	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 32, RoundTrips: 10, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+		tx, err := db.BeginTx(ctx, nil)
+		if err != nil {
+			return err
+		}
+		return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
+	}},
+	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 34, RoundTrips: 10, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+		return joinTwoStatements(ctx, db, key)
+	}},
+}
+
+const catalogScans = `SELECT sum(seq_scan + idx_scan) FROM pg_stat_sys_tables
+	WHERE relname IN ('pg_trigger', 'pg_constraint', 'pg_policy', 'pg_rewrite', 'pg_attrdef', 'pg_depend')`
+
+func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
+	t.Parallel()
+	for _, way := range ways {
+		t.Run(way.name, func(t *testing.T) {
+			outside, began := dialect.Apart(t, "autovacuum=off").Database(t), time.Now()
+			scans, parts := outside.Number(catalogScans), int64(0)
+			outside.Cost(func(t *testing.T, dsn string) func(int) {
+				cluster, store := keelwrighttest.New(t), open(t, dsn, twoStatements)
+				service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), store)
+				sqltest.Check(t, err)
+				db, client := store.DB(service), cluster.Client()
+				t.Cleanup(func() { sqltest.Check(t, errors.Join(db.Close(), service.Close())) })
+				cluster.Await("yard")
+				return func(n int) {
+					parts++
+					if key := fmt.Sprint(n); way.run == nil {
+						_, err = client.Commit(t.Context(), keelwright.Op{Service: "yard", Payload: []byte(way.payload + key)})
+					} else {
+						_, err = client.Run(t.Context(), func(ctx context.Context) error { return way.run(ctx, db, key) }, keelwright.ReadYourWrites())
+					}
+					sqltest.Check(t, err)
+				}
+			}).Within(t, way.limit)
+
+			// The store reads four of these twice a second, and each new session reads a few. One scan for each part would be too many.
+			scans = outside.Number(catalogScans) - scans - int64(8*time.Since(began).Seconds())
+			if t.Logf("%d parts scanned the catalog %d times", parts, scans); scans >= parts {
+				t.Errorf("%d parts scanned the catalog %d times", parts, scans)
+			}
+		})
+	}
+}
