@@ -1,6 +1,8 @@
 """A connection of the application's own pool, which the agent has borrowed for a transaction.
 
-The loan outlasts the handler, since the agent prepares the work on it. So it has a thread or a task of its own, which runs the agent's SQL.
+The loan outlasts the handler, since the agent prepares the work on it. So it has a thread or a task of its own, which takes the
+connection and gives it back. The thread that reads runs the agent's SQL, without ever waiting for it: to hand each exchange to another thread
+costs a wait for the interpreter's lock, which is long under load. See journal/python-boundary.md.
 """
 
 import _thread
@@ -8,15 +10,17 @@ import asyncio
 import contextvars
 import os
 import queue
+import select
 import socket
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
+from functools import partial
 from typing import Any, TypeAlias
 
 import psycopg
-from psycopg.pq import TransactionStatus
-from psycopg.rows import tuple_row
+from psycopg.pq import ExecStatus, TransactionStatus
+from psycopg.waiting import Wait
 
 from ._either import blocking, settled
 from ._errors import describe
@@ -30,6 +34,8 @@ _tasks: set[asyncio.Task[None]] = set()  # a loop keeps only weak references to 
 
 Checkout: TypeAlias = Callable[[], AbstractAsyncContextManager[Any]]
 """Takes a connection of psycopg's from a pool, and gives it back even if it has been closed."""
+
+_Exchange: TypeAlias = Generator[Wait, Any, tuple[psycopg.Error | None, list[str]]]
 
 
 class Loan:
@@ -49,6 +55,8 @@ class Loan:
 
     def __call__(self, event: Message | None) -> None:
         event = event or {"event": "return", "broken": True}
+        if event["event"] == "sql" and self.conn:
+            return self._advance(self._exchange(event["text"]))
         if event["event"] == "return":
             self.over = True
             if event.get("broken"):
@@ -97,9 +105,9 @@ class Loan:
                 conn.add_notice_handler(self._on_notice)
                 stack.callback(conn.remove_notice_handler, self._on_notice)
                 self.conn = conn
-                while (event := await settled(self._events.get()))["event"] == "sql":
+                while (event := await settled(self._events.get()))["event"] == "sql":  # only the first comes here
                     if not self.over:
-                        await self._run(event["text"])
+                        self.ran(*await settled(conn.wait(self._exchange(event["text"]))))
         except BaseException as error:
             if not self.over:
                 self._abandon(error)
@@ -130,22 +138,38 @@ class Loan:
         """The agent has the server report a NOTIFY when it must know of one."""
         self._notified |= notice.source_function == "Async_Notify"
 
-    async def _run(self, statements: str) -> None:
-        cursor: Any = (psycopg.AsyncCursor if self.loop else psycopg.Cursor)(self.conn, row_factory=tuple_row)
+    def _advance(self, exchange: _Exchange) -> None:
+        """Takes an exchange as far as it goes without waiting."""
         try:
-            await settled(cursor.execute(statements))
-        except psycopg.Error as error:
-            if not error.sqlstate:  # so nobody knows what the server has done
-                raise
-            self.last_error = error
-            return self.ran(error)
-        values: list[bytes | None] = []
-        while True:  # the text is read as it came, since the application may have loaders of its own
-            result = cursor.pgresult
-            values += [result.get_value(row, column) for row in range(result.ntuples) for column in range(result.nfields)]
-            if not cursor.nextset():
-                encoding = self.conn.info.encoding
-                return self.ran(None, [bytes(value or b"").decode(encoding, "replace") for value in values])
+            with self._twin_lock:  # so that the connection is not freed meanwhile
+                if not self._broken and self._twin is not None:
+                    events = select.POLLIN | (select.POLLOUT if next(exchange) == Wait.RW else 0)
+                    self._link.when_ready(self._twin, events, partial(self._advance, exchange))
+        except StopIteration as done:
+            self.ran(*done.value)
+        except Exception as error:  # it is not the server's, so nobody knows what that has done
+            self._abandon(error)
+
+    def _exchange(self, statements: str) -> _Exchange:
+        """Runs the agent's SQL. It uses libpq itself, since the application may have cursors and loaders of its own."""
+        pgconn, encoding = self.conn.pgconn, self.conn.info.encoding
+        pgconn.send_query(statements.encode(encoding))
+        while pgconn.flush():
+            yield Wait.RW
+            pgconn.consume_input()
+        error, values = None, list[str]()
+        while True:
+            while pgconn.is_busy():
+                yield Wait.R
+                pgconn.consume_input()
+            if (result := pgconn.get_result()) is None:
+                return error, values
+            if result.status == ExecStatus.FATAL_ERROR:
+                error = self.last_error = psycopg.errors.error_from_result(result, encoding)
+                if not error.sqlstate:
+                    raise error
+            cells = (result.get_value(row, column) for row in range(result.ntuples) for column in range(result.nfields))
+            values += (bytes(cell or b"").decode(encoding, "replace") for cell in cells)
 
     def ran(self, error: Exception | None, strings: list[str] | None = None) -> None:
         """Tells the agent what the server made of a statement. An error of the driver's own is none of its business."""
