@@ -66,6 +66,9 @@ var identityBugs = []bug{
 	{"last-commits-outlast-the-word", "The commits that an operator has given up are still required.", []edit{
 		{protocol, "!bound || n.Generation > b.Generation {", "!bound {"},
 	}},
+	{"absent-acceptor-never-asked", "An acceptor that was away when a store was admitted is never asked for its commits.", []edit{
+		{protocol, "slices.ContainsFunc(p.Online, wasAway)", "_ = wasAway; false"},
+	}},
 	{"trail-spans-an-outage", "A part stands for those that were prepared before the database paused.", []edit{
 		{protocol, "t.run == 0 || now-t.preparedAt >= MinOutage", "t.run == 0"},
 	}},
