@@ -1,6 +1,6 @@
 # check-1. A copy of a store that was served beside its original took half of the service's work
 
-**Partly open.** A copy that is first started while its original is out of reach is still served. `TestACopyIsNotServedWhileItsOriginalIsAway` (`internal/protocol`) shows it.
+**Fixed.** A store that lacks a mark or a commit needs an operator's word; see [the rule for stores](../store-identity.md). The tests are `TestACopyIsNotServedWhileItsOriginalIsAway` and `TestAStoreThatLacksOnlyItsLastCommitNeedsAnOperatorsWord`. What follows describes the state before that.
 
 **How it showed.** In the audit's `copied-store`, a second process served a copy of an embedded store for half a minute. The real store lacked 2,650 commits, 1,303 keys committed twice, and nothing was logged.
 

@@ -1,6 +1,6 @@
 # core-171. A restored store was taken for a fork, once a board had dropped an old mark
 
-**Open.**
+**Fixed.** A restore now raises the generation, and an earlier one's marks do not count; see [the rule for stores](../store-identity.md). The test is `TestAMarkThatABoardHasDroppedShowsAForkOnlyInItsOwnGeneration`. What follows describes the state before that.
 
 **How it showed.** In the simulator's seed 3023003557, at e1cd6f65. A store with two replicas had been restored, after many restarts. One replica then said that the store had forked, which stops a service until an operator chooses. No outcome changed.
 

@@ -1,6 +1,6 @@
 # core-251. After a revocation that frees a name, a store that had been turned away can be served
 
-**Partly open.** It remains only with `revoke --free-name`, for a store that has served this cluster, or a copy of one, which starts while the right store is down or shut out by that revocation. `TestATheftLetsInNoStoreThatWasTurnedAway` (`internal/protocol`) shows it.
+**Fixed.** No revocation changes a name, and `--free-name` is gone; see [the rule for stores](../store-identity.md). The tests are `TestARevocationLetsInNoStoreThatWasTurnedAway` and `TestARevocationFreesNoName`. What follows describes the state before that.
 
 **How it showed.** The cases of [core-250](core-250-a-rotation-let-a-wrong-store-in.md) are the same if the key is revoked by name, or with its holder. Found by the developer who fixed that, from the testers' reports.
 A tester of the fixes then showed it on real processes, with the guide's own steps for a leak: `revoke service/a`, then `rotate`. A replaced store that a supervisor kept restarting got the new key first, and all 48 later commits.

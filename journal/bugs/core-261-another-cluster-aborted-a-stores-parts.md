@@ -1,6 +1,6 @@
 # core-261. Another cluster aborted a store's committed parts
 
-**Partly open.**
+**Fixed.** Each part names its cluster, and a store counts its moves; see [the rule for stores](../store-identity.md). The tests are `TestAStoreThatHasMovedRefusesTheClusterThatItLeft` and `TestAPartInAStoreThatNamesNoClusterNeedsAnOperatorsWord`. What follows describes the state before that.
 
 **How it showed.** A tester of the core found it, on real processes. A service was killed, and started once with another cluster's profile. That cluster aborted the parts that it held,
 although their clients had been told *committed*. Nothing was logged. It happened in six runs of six, if that cluster had one acceptor or one was away.

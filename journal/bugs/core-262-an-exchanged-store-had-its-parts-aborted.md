@@ -1,6 +1,6 @@
 # core-262. A store that was exchanged under a running process had another cluster's parts aborted
 
-**Partly open.**
+**Fixed.** Each part names its cluster, and a SQL store checks each new connection; see [the rule for stores](../store-identity.md). The tests are `TestAnotherClustersPartIsNeverAborted` and `TestANewConnectionMustLeadToTheSameDatabase`. What follows describes the state before that.
 
 **How it showed.** A tester who attacked [core-261's fix](core-261-another-cluster-aborted-a-stores-parts.md) found it, on real processes. A staging service was restarted with the live database's address, while its agent ran on.
 The agent adopted the live parts, and its cluster aborted them: 14 of 130 told commits were lost. Only then did it stop.

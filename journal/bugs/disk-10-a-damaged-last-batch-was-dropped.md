@@ -1,6 +1,6 @@
 # disk-10. The embedded store silently dropped its last synced batch if that was damaged
 
-**Partly open.** One damaged block loses nothing. If the disk loses both copies of the last write, and the crash came within about half a second of that write, nothing can tell.
+**Fixed,** as far as any design can. `Open` still cannot know, but `Serve` refuses a store that has lost a committed part; see [the rule for stores](../store-identity.md). The test is the last case of `TestTheLossOfAWholeSyncedWriteIsNoticed`. What follows describes the state before that.
 
 **How it showed.** After a crash and one wrong bit in the last block of the log, `Open` reported nothing, and a part that had its vote was gone.
 
