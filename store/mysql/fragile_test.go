@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -276,5 +279,44 @@ func TestNothingCommitsOnASearchThatMissedItsOwnTransactionsWrite(t *testing.T) 
 		if i == 0 && err != nil || i > 0 && !strings.Contains(fmt.Sprint(err), "FULLTEXT") {
 			t.Errorf("%v: Run = %v", c, err)
 		}
+	}
+}
+
+// A held part keeps migrations from its table, so the table is as it was at the vote.
+func TestNoPartIsHeldWithAnIndexThatMigrationsKeepAddingAndDropping(t *testing.T) {
+	db, ctx := showingLocks(t).Database(t), t.Context()
+	db.Do(`CREATE TABLE goods (id INT PRIMARY KEY, name TEXT)`)
+	db.SetMaxIdleConns(10)
+	store := open(t, db.DSN, runLines)
+	var parts, held atomic.Uint32
+	var migrated atomic.Bool
+	var clients sync.WaitGroup
+	for range 6 {
+		clients.Go(func() {
+			for !migrated.Load() {
+				n := parts.Add(1)
+				req := sqltest.Request(n, fmt.Sprintf(`INSERT INTO goods VALUES (%d, 'anchor')`, n))
+				if store.Prepare(ctx, req) == nil {
+					held.Add(1)
+					var table string
+					_ = db.QueryRow(`SET STATEMENT lock_wait_timeout = 0 FOR SHOW CREATE TABLE goods`).Scan(new(string), &table)
+					if strings.Contains(table, "FULLTEXT") {
+						t.Error("a part is held that has written to the index")
+					}
+				}
+				if err := store.Abort(ctx, req.Part); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	defer clients.Wait()
+	defer migrated.Store(true)
+	for range 60 {
+		before := held.Load()
+		sqltest.Eventually(t, "parts are held", func() bool { return held.Load() > before+10 })
+		db.Do(`ALTER TABLE goods ADD FULLTEXT words (name)`)
+		time.Sleep(20 * time.Millisecond)
+		db.Do(`ALTER TABLE goods DROP INDEX words`)
 	}
 }

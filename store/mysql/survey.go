@@ -18,9 +18,9 @@ import (
 // its vote, when its locks keep migrations from all that it has used. So the catalog is read only after a migration.
 type survey struct {
 	began   time.Time
-	version string   // see surveyVersion
-	running []string // the ids of the statements that may be migrations which that has counted, and which have yet to take effect
-	partial bool     // a migration had locked some table
+	version string            // see surveyVersion
+	running map[string]string // see noteRunning
+	partial bool              // a migration had locked some table
 
 	unfit   error             // why no part may be prepared
 	fragile map[string]string // by quoted name, the tables that a prepared transaction would spoil, and how
@@ -34,9 +34,8 @@ const surveyVersion = `CAST(CONCAT_WS(' ', ` + serverLife + `, @@global.enforce_
 // isCurrent is a condition in SQL.
 func (s *survey) isCurrent() string {
 	condition := fmt.Sprintf(`(%t AND %s = X'%x'`, !s.partial, surveyVersion, s.version)
-	if len(s.running) > 0 {
-		condition += fmt.Sprintf(` AND (SELECT COUNT(*) FROM information_schema.processlist WHERE info IS NOT NULL AND query_id IN (%s)) = %d`,
-			strings.Join(s.running, ","), len(s.running))
+	for id, stage := range s.running {
+		condition += fmt.Sprintf(` AND EXISTS (SELECT 1 FROM information_schema.processlist WHERE query_id = %s AND %s = X'%x')`, id, processStage, stage)
 	}
 	return condition + `)`
 }
@@ -115,18 +114,12 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 		return nil, err
 	}
 	defer conn.Close()
-	r := surveyor{ctx: ctx, conn: conn, survey: &survey{began: time.Now(), fragile: map[string]string{}}}
+	r := surveyor{ctx: ctx, conn: conn, survey: &survey{began: time.Now(), running: map[string]string{}, fragile: map[string]string{}}}
 	var engine sql.NullString
 	var replicated bool
 	r.read(`SELECT `+surveyVersion+`, DATABASE(), CURRENT_USER(), @@global.enforce_storage_engine, @@rpl_semi_sync_master_enabled`,
 		[]any{&r.version, &r.database, &r.user, &engine, &replicated}, func() {})
-	var id string
-	r.read(`SELECT query_id FROM information_schema.processlist WHERE info IS NOT NULL AND id <> CONNECTION_ID() AND IS_FREE_LOCK(`+s.busyLock("id")+`)`,
-		[]any{&id}, func() {
-			if r.version != last.version || slices.Contains(last.running, id) { // one that has begun since is no migration
-				r.running = append(r.running, id)
-			}
-		})
+	r.noteRunning(last, s.busyLock("id"))
 	if !strings.EqualFold(engine.String, "InnoDB") {
 		r.refuse("the server lets a migration make a table that no abort can undo a write to", setGlobal("enforce_storage_engine = InnoDB"))
 	}
@@ -169,6 +162,22 @@ func (r *surveyor) read(query string, columns []any, each func()) {
 	if r.err = err; err == nil && !r.partial {
 		r.partial, r.err = hasWarning(r.ctx, r.conn, lockWaitTimeout)
 	}
+}
+
+// processStage changes when a migration has taken effect, which is before it lets go of its table and so before it leaves the list.
+const processStage = `CAST(CONCAT_WS(' ', command, state) AS BINARY)`
+
+// noteRunning finds the statements that may be migrations which the version has counted, and the stage that each is at.
+// The survey is current only while they all stay there. A plain query or write is no migration, and nor is any statement of a part.
+func (r *surveyor) noteRunning(last *survey, busyLock string) {
+	var id, stage, text string
+	r.read(`SELECT query_id, `+processStage+`, COALESCE(LEFT(info, 1000), '') FROM information_schema.processlist
+		WHERE (command IN ('Query', 'Execute') OR info IS NOT NULL) AND id <> CONNECTION_ID() AND IS_FREE_LOCK(`+busyLock+`)`, []any{&id, &stage, &text}, func() {
+		_, wasRunning := last.running[id]
+		if (r.version != last.version || wasRunning) && !slices.Contains(singleVerbs, verbOf(text)) {
+			r.running[id] = stage
+		}
+	})
 }
 
 // succeeds reports whether the store's user may run a query, and it finds a row.
