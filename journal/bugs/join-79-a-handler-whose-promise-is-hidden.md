@@ -1,6 +1,6 @@
 # join-79. In Node, a handler whose promise is hidden can commit its first half
 
-**Open.** "a framework that hides its handler's promise commits all of the handler or none" (`sdk/typescript`) shows it.
+**Fixed** by [one explicit boundary](../node-boundary.md): a part ends when its wrapped handler returns. The test is "a framework that hides its handler's promise commits all of the handler or none" (`sdk/typescript`). The rest of this file describes the earlier design.
 
 **How it showed.** A handler wrote a row, responded, waited and wrote another. The second write got an `EndedError`, and the first committed.
 

@@ -1,6 +1,6 @@
 # lang-101. A pool for another server's database of the same name wrote to the agent's
 
-**Partly open.**
+**Fixed** by [lending the agent a connection](../lending-a-connection.md). The agent must see the borrowed session on its own server. The test is `TestOnlyAPoolForTheAgentsOwnServerCanJoin` (`internal/agent`). The rest of this file describes the proxy, which is gone.
 
 **How it showed.** The agent had `app` on one server, and the application also had a pool for `app` on another. Inside a transaction, that pool read and wrote the agent's database, and the transaction committed. It was so in all three libraries. Found by a tester of the agent and its libraries, on real processes.
 

@@ -1,6 +1,6 @@
 # lang-106. A made-up setting that only another pool has is empty, and not null
 
-**Open.**
+**Fixed** by [lending the agent a connection](../lending-a-connection.md). The test is "has no setting that only another pool has" in `TestALentConnection` (`internal/agent`). The rest of this file describes the proxy, which is gone.
 
 **How it shows.** One pool sets `app.region`, and another never does. Through the agent, the second stores `coalesce(current_setting('app.region', true), 'system')` as the empty string, where outside a transaction it stores `system`. It never gets the first pool's value. Found by a tester of the agent and its libraries, on real processes.
 

@@ -1,6 +1,6 @@
 # lang-112. The probe of a pool's settings waited for locks on the application's tables
 
-**Partly open.**
+**Fixed** by [lending the agent a connection](../lending-a-connection.md). The test is "does not wait for a table that it does not use" in `TestALentConnection` (`internal/agent`). The rest of this file describes the proxy, which is gone.
 
 **How it showed.** In Python, a transaction that locked a table with a policy and took a second connection always aborted. While a migration held such a lock for 8 s, transactions on other tables stalled too. The fix of lang-102 had brought this to Python and TypeScript. By reading, Java always had it. Found by a tester who attacked that fix, on real processes.
 

@@ -1,6 +1,6 @@
 # lang-125. A read saw what closing another connection had rolled back
 
-**Partly open.**
+**Fixed** by [lending the agent a connection](../lending-a-connection.md). Closing a client is a rollback in its turn. The test is "a write is not dropped because its client is destroyed while another is closing" (`sdk/typescript`). The rest of this file describes the proxy, which is gone.
 
 **How it showed.** A joined handler closed a connection with its database transaction open, and then read on another. In Python, 72 of 900 such reads saw the row that was being rolled back. It was so in TypeScript too, after `release(true)`. Found from a lead of the tester of the agent and its libraries.
 

@@ -1,6 +1,6 @@
 # lang-34. A reset in a routine gave the agent's setting, and not the pool's
 
-**Partly open.** It still does if code is wrongly marked as trusted, resets a setting, and leaves the server nothing to show. `TestAResetIsNotTakenForAValueThatWasChosen/unless_the_agent's_was_chosen_before` (`internal/agent`) shows it.
+**Fixed** by [lending the agent a connection](../lending-a-connection.md). The test is "has its pool's settings, and a reset gives them back, however it is reached" in `TestALentConnection` (`internal/agent`). The rest of this file describes the proxy, which is gone.
 
 **How it showed.** A function or a trigger ran `SET LOCAL app.zone TO DEFAULT`, or gave `set_config` a computed null, where the pool had that setting in its `options`. The rest of the database transaction read an empty value.
 

@@ -1,6 +1,6 @@
 # lang-92. A built `INSERT` that ended in `true` was taken for a reset
 
-**Partly open.**
+**Fixed** by [lending the agent a connection](../lending-a-connection.md). The test is "has its pool's settings, and a reset gives them back, however it is reached" in `TestALentConnection` (`internal/agent`). The rest of this file describes the proxy, which is gone.
 
 **How it showed.** A tester who attacked [lang-91's fix](lang-91-a-keyword-in-pieces-hides-a-reset.md) found it, through a real agent. The usual audit trigger, which builds an `INSERT INTO %I (…)` with `current_setting(…, true)`, was refused.
 Two contrived calls of `set_config` by a name that was filled in still got through.

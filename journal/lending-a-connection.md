@@ -1,0 +1,69 @@
+# Lending the agent a connection
+
+## The problem
+
+Until `28b0bb78` a library's driver connected to the agent, which looked like a PostgreSQL server and ran the statements on a connection of its own.
+So it had to copy the pool's session onto that connection: its role, its settings, and what a reset goes back to. PostgreSQL cannot list custom settings,
+so a probe guessed their names from the database's code, and the proxy searched that code for resets. Neither can be complete.
+Judged by their titles, 27 bug files came from copying, and these were still open:
+
+| bug | what it got wrong |
+| --- | --- |
+| lang-34, lang-92 | A reset in a routine gave the agent's setting. |
+| lang-101 | A pool for a copy of the server wrote to the agent's. |
+| lang-105, lang-106 | A custom setting was missing, or empty where it should be null. |
+| lang-112 | The probe waited for locks, and then missed a name. |
+| lang-125 | Closing a client raced with the other clients' statements. |
+
+## Options
+
+1. **Keep the proxy, and add a case for each bug.** That was done for a round, and each fix had a next counter-example.
+2. **Let each library keep the records itself.** Savepoints, guards, claims and recovery would then exist four times. [agent-libraries.md](agent-libraries.md) rejects that.
+3. **Lend the agent one of the pool's connections.** The application's driver talks straight to the server. The agent gives each statement its turn, and hands the library the SQL
+   that begins, marks and prepares the work. The session is the pool's own, so there is nothing to copy. Chosen.
+
+The agent believes only its own connection. It must see the borrowed session's lock before any statement runs, which refuses a pool for a copy or a standby, and the prepared transaction before it votes.
+
+## When to borrow
+
+The prototype, `56fa203d`, began the work on the agent's connection, and moved it at the first statement, which named a pool. That allowed several pools in a process. But every part began twice, and between
+the two it dropped the lock by which other replicas know where the work is. Its claims also had to be made again.
+
+Now a library has one pool, and the agent borrows when the work begins. A program with two pools uses `SET LOCAL ROLE`, or a second connection to the agent. A pool cannot choose its connection by
+the caller's thread, but it never could for a transaction's second call. Work that has no library, as when a service only keeps a key, stays on the agent's connection.
+
+## Several processes behind one agent
+
+The work now lives in one process. A step goes to that process. A joined call that reaches another is refused as `elsewhere`, like one that reaches another replica, and its caller sends it again.
+The check is inside `Service.Join`, where a refused call is withdrawn and its ticket stays good. A check before that would race with a concurrent first call, and one after it would have used the ticket up.
+gunicorn drops the refusal's `Connection: close`, so all 64 tries reached the same worker. Callers now close the connection themselves.
+
+## A paused application
+
+The rollback and the vote both need the application to answer. The agent waits 150 ms for a rollback, and for a vote until 150 ms after the lease. Then the store has the server end the session.
+A process that blocks its event loop for longer therefore loses a connection when a transaction aborts.
+
+The first version ended every loan with the lease. A handler of `commit` has no lease, only the deadline for its vote, so one that hung was reported as a conflict and tried again until its client's 20 s had passed.
+The conformance suite caught that.
+
+## Two rules that moved into the agent
+
+- A scope fails if it ends with a database transaction open. A joined request used to be rolled back in silence, for frameworks that rely on that. But middleware is now outside the part, so a commit in a framework's hook would be lost.
+- A scope fails if the agent has refused one of its statements, even if the application ignores the error. Errors of the server are the application's to handle.
+
+## Cost
+
+A joined call of two statements, with the reference library on PostgreSQL 15. A relay counted the pool's and the agent's connections together, and the figures are those of the cheapest quarter of 100 parts.
+The server counted flushes. The libraries' probes came on top of the first two rows. `keelwright conform library --only '^cost'` holds each library to those rows, with no mention of the catalog. Nothing was timed.
+
+| version | part | statements | round trips | flushes | mentions of catalog tables |
+| --- | --- | --: | --: | --: | --: |
+| `28b0bb78` | one database transaction | 57 | 10 | 3.0 | 50 |
+| `28b0bb78` | separate statements | 57 | 10 | 3.0 | 50 |
+| the prototype's store, borrowing at the start | one database transaction | 45 | 13 | 2.1 | 5 |
+| the prototype's store, borrowing at the start | separate statements | 47 | 13 | 3.0 | 5 |
+NEWROWS
+
+Each round trip on a loan also crosses the agent's socket, and each of the application's statements crosses it twice. Under the proxy each statement crossed loopback once.
+
+The first count of the catalog's mentions was 0 for the prototype, because the private server logged nothing. The case now also wants to find the store's own reads as it opens.
