@@ -46,6 +46,11 @@ A process that blocks its event loop for longer therefore loses a connection whe
 The first version ended every loan with the lease. A handler of `commit` has no lease, only the deadline for its vote, so one that hung was reported as a conflict and tried again until its client's 20 s had passed.
 The conformance suite caught that.
 
+## Which connection checks a loan
+
+The check first used the pool that applies outcomes. While slow commits held all of that, no work could begin, and `TestTheLeaseEndsAStatementWhileCommitsAreSlow` hung.
+It now uses the pool for new work, which an agent otherwise leaves idle.
+
 ## Two rules that moved into the agent
 
 - A scope fails if it ends with a database transaction open. A joined request used to be rolled back in silence, for frameworks that rely on that. But middleware is now outside the part, so a commit in a framework's hook would be lost.
@@ -62,7 +67,8 @@ The server counted flushes. The libraries' probes came on top of the first two r
 | `28b0bb78` | separate statements | 57 | 10 | 3.0 | 50 |
 | the prototype's store, borrowing at the start | one database transaction | 45 | 13 | 2.1 | 5 |
 | the prototype's store, borrowing at the start | separate statements | 47 | 13 | 3.0 | 5 |
-NEWROWS
+| the store of `4ea645d2` | one database transaction | 30 | 10 | 2.1 | 0 |
+| the store of `4ea645d2` | separate statements | 32 | 10 | 2.0 | 0 |
 
 Each round trip on a loan also crosses the agent's socket, and each of the application's statements crosses it twice. Under the proxy each statement crossed loopback once.
 

@@ -18,19 +18,14 @@ var errNotLent = malformed(`the library had not said that it "lends" connections
 type guest struct {
 	sync.Mutex
 	*postgres.Guest
-	failed bool // its last statement left the session in a failed transaction
 }
 
 // state is what the server would say of the guest's transaction.
 func (g *guest) state() string {
-	switch {
-	case g.Guest == nil || !g.InTransaction():
-		g.failed = false
+	if g.Guest == nil {
 		return "I"
-	case g.failed:
-		return "E"
 	}
-	return "T"
+	return string(g.Status())
 }
 
 // borrow says which loan the scope's statements will run on.
@@ -81,7 +76,6 @@ func (s *scope) runQuery(g *guest, r *Request) (tag string, err error) {
 	}
 	return g.Do(r.Text, args, w.loan.Status, func(ctx context.Context) error {
 		_, err := w.loan.exchange(ctx, &Message{ID: r.ID, Event: "run", Loan: w.loan.number})
-		g.failed = w.loan.Status() == 'E'
 		return err
 	})
 }

@@ -106,7 +106,7 @@ export class JoinedClient extends EventEmitter {
     const request = { op: "query", scope: token, conn: this.#number, text: query.text, strings: query.strings };
     const reply = await link.request(request, onRun).catch((error) => Promise.reject(this.#scope.fail(error)));
     this.#state = reply?.state ?? this.#state;
-    const tag = reply?.text && { command: reply.text, rowCount: null, oid: null, rows: [], fields: [] };
+    const tag = reply?.text && { command: reply.text.split(" ")[0], rowCount: null, oid: null, rows: [], fields: [] };
     if (reply && !reply.error && !(query.isObject && tag)) return tag || result;
     if (failure && (failure.code ?? "") === (reply?.error?.cause ?? "")) {
       if (query.isObject) return; // it has had the error
