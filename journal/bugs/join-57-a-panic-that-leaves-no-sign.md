@@ -1,6 +1,8 @@
 # join-57. A panic whose recovery leaves no sign can commit the handler's first half
 
-**Partly open.** It still can under a recovery that gives no server error and has no guard inside it, if the router is neither Gin nor Echo, or if its guard is on the wrong side of a recovery that is not theirs.
+**Fixed** by [the handler's boundary](../go-boundary.md), and its test passes. The rest of this file is from before that.
+
+It still could under a recovery that gives no server error and has no guard inside it, if the router is neither Gin nor Echo, or if its guard is on the wrong side of a recovery that is not theirs.
 In gRPC it can only for an interceptor's panic. `TestAnHTTPHandlerThatStopsHalfwayCommitsNothing/recovery_says_nothing` (`verify/e2e/middleware`) shows it.
 
 **How it showed.** A handler wrote a row, answered 200 and panicked before its second write. The recovery of Gin and of Echo leaves a response alone once it has begun, so the row committed.
