@@ -57,7 +57,7 @@ A thread now has one of three places, or none, and with none its statements and 
 ## That the tests can fail
 
 Five faults were planted together, and none is kept: arrays left unwrapped, no check of hooks, an executor that ignores a `run` in progress, a filter that ignores what the handler threw, and an `abort` that ignores a call in progress.
-A test named for each of the first four failed. The fifth went unnoticed, since the wrapper's `BEGIN` comes before the first statement, so that check matters only for a statement that commits by itself.
+A test named for each of the first four failed. The fifth went unnoticed, since the wrapper's `BEGIN` comes before the first statement, so that check matters only for a statement that commits by itself. `aStatementWhoseConnectionIsAbortedDoesNotCommit` was written for that.
 
 ## Costs
 

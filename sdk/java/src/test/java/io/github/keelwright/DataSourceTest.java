@@ -252,6 +252,20 @@ class DataSourceTest {
   }
 
   @Test
+  void aStatementWhoseConnectionIsAbortedDoesNotCommit() {
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    assertThrows(AbortedException.class, () -> keelwright.run(transaction -> {
+      Connection connection = database.getConnection();
+      Statement statement = connection.createStatement();
+      var slow = CompletableFuture.runAsync(() -> assertDoesNotThrow(() -> statement.execute("UPDATE accounts SET balance = 0 FROM pg_sleep(0.5)")));
+      Cluster.eventually("the statement runs", () -> !plain.queryForList("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'").isEmpty());
+      connection.abort(Runnable::run);
+      slow.exceptionally(cutOff -> null).join();
+    }));
+    assertEquals(1000, balance());
+  }
+
+  @Test
   void aQueryBesideAnOpenTransactionKeepsItsEffectsWhenThatRollsBack() throws Exception {
     plain.execute("CREATE FUNCTION noted() RETURNS int LANGUAGE sql AS $$INSERT INTO notes VALUES ('beside') RETURNING 1$$");
     DataSource database = keelwright.lend(Cluster.database("desk"));
