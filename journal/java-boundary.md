@@ -59,6 +59,9 @@ A thread now has one of three places, or none, and with none its statements and 
 Five faults were planted together, and none is kept: arrays left unwrapped, no check of hooks, an executor that ignores a `run` in progress, a filter that ignores what the handler threw, and an `abort` that ignores a call in progress.
 A test named for each of the first four failed. The fifth went unnoticed, since the wrapper's `BEGIN` comes before the first statement, so that check matters only for a statement that commits by itself. `aStatementWhoseConnectionIsAbortedDoesNotCommit` was written for that.
 
+`RandomSqlTest` passes with its 40 scripts. With `KEELWRIGHT_SCRIPTS=500` it fails on five (44, 72, 100, 204 and 312). In each a `SET search_path` for the session is accepted and then undone, so a later statement
+gives another result than the database's. None of the five committed: the store refuses that at the vote, where the proxy refused the statement. The test was left as it is.
+
 ## Costs
 
 A statement is one request to the agent and one turn, on the Unix socket, and `getConnection` is one request. The library adds no round trip to the database. Before, each `getConnection` borrowed a second connection for the probe, and each statement walked the stack.

@@ -1,6 +1,6 @@
 # lang-105. A pool's setting was dropped if only an extension or a parameter's default read it
 
-**Partly open.**
+**Closed,** since a transaction now runs in the pool's own session ([java-boundary.md](../java-boundary.md)). The test is `PoolTest.theSettingOfANewExtensionThatThePoolsRoleMayNotCallIsObeyed` (Java). What follows is its history.
 
 **How it showed.** A Java pool set `pg_trgm.similarity_threshold`, and an `UPDATE` changed one row outside a transaction and three inside. A function whose parameter had `DEFAULT current_setting('app.tenant', true)` stored the tenant outside, and null inside. Found by a tester of the agent and its libraries, on real processes.
 
@@ -14,5 +14,5 @@
 
 **Attacked** by a tester, also with an extension that was newer than the agent, and by another, who found what is left.
 
-**Still open.** In Java, a role that may call none of a new extension's functions cannot load it, so its setting is dropped until the agent restarts. That shows only through a `SECURITY DEFINER` function:
+**What that left open.** In Java, a role that may call none of a new extension's functions cannot load it, so its setting is dropped until the agent restarts. That shows only through a `SECURITY DEFINER` function:
 `TestAPoolsSettingForANewExtensionThatItsRoleMayNotCallIsObeyed` is expected to fail. To fail the probe instead would stop every transaction of every such role, in all languages, whenever an extension for administrators was installed.
