@@ -1,4 +1,4 @@
-"""The test application for asyncio, on Starlette. Usage: conformance_asgi.py SOCKET PORT"""
+"""The test application for asyncio, on Starlette. Usage: conformance_asgi.py PORT"""
 
 import asyncio
 import json
@@ -27,7 +27,7 @@ import keelwright.psycopg
 # Starlette would give a handler for Exception itself only what has passed all middleware.
 FAILURES = RuntimeError, keelwright.Decline, keelwright.KeelwrightError, psycopg.Error
 
-kw = keelwright.aio.Keelwright(sys.argv[1])
+kw = keelwright.aio.Keelwright()
 pool = psycopg_pool.AsyncConnectionPool(URL, connection_class=keelwright.psycopg.AsyncConnection, open=False, **POOL)
 database = keelwright.psycopg.AsyncDatabase(kw, pool)
 connections = httpx.AsyncHTTPTransport()
@@ -135,4 +135,4 @@ async def lifespan(_: Starlette) -> AsyncIterator[None]:
 routes = [Route("/ready", ready), Route("/script", script, methods=["POST"]), Route("/client", client, methods=["POST"])]
 app = Starlette(routes=routes, lifespan=lifespan, exception_handlers=dict.fromkeys(FAILURES, explain))
 app.add_middleware(keelwright.asgi.Middleware, kw=kw)
-uvicorn.run(app, host="127.0.0.1", port=int(sys.argv[2]), log_level="warning")
+uvicorn.run(app, host="127.0.0.1", port=int(sys.argv[1]), log_level="warning")

@@ -1,4 +1,4 @@
-"""The test application for threads, on Flask. Usage: conformance_wsgi.py SOCKET PORT"""
+"""The test application for threads, on Flask. Usage: conformance_wsgi.py PORT"""
 
 import json
 import sys
@@ -19,7 +19,7 @@ import keelwright.httpx
 import keelwright.psycopg
 import keelwright.wsgi
 
-kw = keelwright.Keelwright(sys.argv[1])
+kw = keelwright.Keelwright()
 database = keelwright.psycopg.Database(kw, psycopg_pool.ConnectionPool(URL, connection_class=keelwright.psycopg.Connection, open=True, **POOL))
 serving = threading.Event()
 connections = httpx.HTTPTransport()
@@ -119,4 +119,5 @@ def handle(part: keelwright.Part) -> str:
 if services := kw.services():
     kw.serve(dict.fromkeys(services, handle))
 serving.set()
-app.run("127.0.0.1", int(sys.argv[2]))
+if __name__ == "__main__":
+    app.run("127.0.0.1", int(sys.argv[1]))
