@@ -7,7 +7,6 @@ costs a wait for the interpreter's lock, which is long under load. See journal/p
 
 import _thread
 import asyncio
-import contextvars
 import os
 import queue
 import select
@@ -63,7 +62,7 @@ class Loan:
                 self._break()
         try:
             if self.loop:
-                self.loop.call_soon_threadsafe(self._deliver, event, context=contextvars.Context())
+                self._link.on_loop(self.loop, partial(self._deliver, event))
             else:
                 self._deliver(event)
         except RuntimeError as error:  # the loop has closed, or there are too many threads
@@ -181,6 +180,8 @@ class Loan:
 
 
 async def _set_autocommit(conn: Any, value: bool) -> None:
+    if conn.autocommit == value:
+        return
     if isinstance(conn, psycopg.AsyncConnection):
         await conn.set_autocommit(value)
     else:
