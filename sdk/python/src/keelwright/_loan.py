@@ -7,6 +7,7 @@ costs a wait for the interpreter's lock, which is long under load. See journal/p
 
 import _thread
 import asyncio
+import contextvars
 import os
 import queue
 import select
@@ -62,7 +63,7 @@ class Loan:
                 self._break()
         try:
             if self.loop:
-                self._link.on_loop(self.loop, partial(self._deliver, event))
+                self.loop.call_soon_threadsafe(self._deliver, event, context=contextvars.Context())
             else:
                 self._deliver(event)
         except RuntimeError as error:  # the loop has closed, or there are too many threads
@@ -180,8 +181,6 @@ class Loan:
 
 
 async def _set_autocommit(conn: Any, value: bool) -> None:
-    if conn.autocommit == value:
-        return
     if isinstance(conn, psycopg.AsyncConnection):
         await conn.set_autocommit(value)
     else:

@@ -1,6 +1,7 @@
 """Keelwright for asyncio. Each method is that of keelwright.Keelwright, which has its description."""
 
 import asyncio
+import contextvars
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeAlias, cast
 
@@ -101,7 +102,7 @@ class Keelwright(Agent):
 
         assert self._loop, "serve has set it"
         try:
-            link.on_loop(self._loop, start)
+            self._loop.call_soon_threadsafe(start, context=contextvars.Context())
         except RuntimeError as error:  # the loop has closed
             link.send({"op": "end", "scope": event["scope"], "error": {"cause": "conflict", "reason": str(error)}})
 
