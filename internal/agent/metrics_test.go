@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -17,12 +19,31 @@ import (
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
-func TestAPartThatCannotBeFinishedOrIsLostShowsInTheMetrics(t *testing.T) {
+func TestAPartThatCannotBeFinishedShowsInTheMetricsAndOneThatIsLostStopsTheAgent(t *testing.T) {
 	t.Parallel()
 	var commit atomic.Value // the reply to /commit
+	var mu sync.Mutex
+	floors := map[string]uint32{}
 	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		type epoch struct {
+			Series string
+			Epoch  uint32
+		}
+		var request struct {
+			epoch
+			Floors []epoch
+		}
+		if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
+			t.Error(err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, floor := range request.Floors {
+			floors[floor.Series] = max(floors[floor.Series], floor.Epoch)
+		}
+		state := map[bool]string{true: "forgotten", false: "new"}[request.Epoch < floors[request.Series]]
 		io.WriteString(w, map[string]string{
-			"/identity": `{"identity": "1"}`, "/held": `{"held": []}`, "/state": `{"state": "forgotten"}`,
+			"/identity": `{"identity": "1"}`, "/held": `{"held": []}`, "/state": `{"state": "` + state + `"}`,
 			"/prepare": `{"vote": "prepared"}`, "/commit": commit.Load().(string),
 		}[r.URL.Path])
 	}))
@@ -35,7 +56,8 @@ func TestAPartThatCannotBeFinishedOrIsLostShowsInTheMetrics(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { Run(ctx, config, slog.New(slog.DiscardHandler)) })
+	var stopped error
+	running.Go(func() { stopped = Run(ctx, config, slog.New(slog.DiscardHandler)) })
 	cluster.Await("yard")
 	client := cluster.Client()
 	want := func(stuck, lost string) {
@@ -57,5 +79,7 @@ func TestAPartThatCannotBeFinishedOrIsLostShowsInTheMetrics(t *testing.T) {
 	must(client.Commit(ctx, keelwright.Op{Service: "yard"}))
 	want("1", "0")
 	commit.Store(`{"state": "lost"}`)
-	want("0", "1")
+	if running.Wait(); !errors.Is(stopped, keelwright.ErrWrongStore) {
+		t.Errorf("after a part was lost, Run = %v", stopped)
+	}
 }

@@ -131,7 +131,7 @@ func play(ctx context.Context, role, profile, socket string) (err error) {
 	server := stream.NewServer(slog.Default())
 	switch role {
 	case "service":
-		return keelwright.Serve(ctx, profile, idleStore{})
+		return keelwright.Serve(ctx, profile, new(idleStore))
 	case "application":
 		reference.Open(ctx, socket, nil, func(s *reference.Scope, payload []byte) ([]byte, error) {
 			s.MayDoNothing()
@@ -141,7 +141,7 @@ func play(ctx context.Context, role, profile, socket string) (err error) {
 		return nil
 	case "service's agent":
 		stream.LimitThreads()
-		server.Service, err = keelwright.Start(ctx, profile, server.Store(idleStore{}))
+		server.Service, err = keelwright.Start(ctx, profile, server.Store(new(idleStore)))
 	case "client's agent":
 		stream.LimitThreads()
 		server.Client, err = keelwright.Dial(ctx, profile, stream.ClientTrace())

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
@@ -32,7 +34,7 @@ func serve(t testing.TB, cluster *keelwrighttest.Cluster, services ...string) (s
 	if len(services) == 0 {
 		server.Client = cluster.Dial(cluster.ClientProfile("desk"), stream.ClientTrace())
 	} else {
-		service, err := keelwright.Start(context.Background(), cluster.ServiceProfile(services...), server.Store(idleStore{}), keelwright.WithLogger(quiet))
+		service, err := keelwright.Start(context.Background(), cluster.ServiceProfile(services...), server.Store(new(idleStore)), keelwright.WithLogger(quiet))
 		check(t, err)
 		t.Cleanup(func() { check(t, service.Close()) })
 		server.Service = service
@@ -63,25 +65,47 @@ func connect(t testing.TB, socket string, handler reference.Handler) *reference.
 	return lib
 }
 
-// An idleStore does nothing, and so keeps no promise.
-type idleStore struct{}
+// An idleStore keeps only its floors, by which its service knows it.
+type idleStore struct {
+	mu     sync.Mutex
+	floors []keelwright.Epoch
+}
 
-func (idleStore) Prepare(context.Context, keelwright.Request) error { return nil }
-func (idleStore) Commit(context.Context, keelwright.Part) error     { return nil }
-func (idleStore) Confirm(context.Context, keelwright.Part) error    { return nil }
-func (idleStore) Abort(context.Context, keelwright.Part) error      { return nil }
-func (idleStore) Held(context.Context) ([]keelwright.Part, error)   { return nil, nil }
-func (idleStore) Forget(context.Context, []keelwright.Epoch) error  { return nil }
-func (idleStore) Sync(context.Context) error                        { return nil }
-func (idleStore) ExpireClaims(context.Context, time.Duration) error { return nil }
+func (*idleStore) Prepare(context.Context, keelwright.Request) error { return nil }
+func (*idleStore) Commit(context.Context, keelwright.Part) error     { return nil }
+func (*idleStore) Abort(context.Context, keelwright.Part) error      { return nil }
+func (*idleStore) Held(context.Context) ([]keelwright.Part, error)   { return nil, nil }
+func (*idleStore) Sync(context.Context) error                        { return nil }
+func (*idleStore) ExpireClaims(context.Context, time.Duration) error { return nil }
 
-func (idleStore) Identity(context.Context, uint64) (uint64, error) { return 1, nil }
+func (s *idleStore) Forget(_ context.Context, floors []keelwright.Epoch) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.floors = append(s.floors, floors...)
+	return nil
+}
 
-func (idleStore) Recover(context.Context, keelwright.Part, keelwright.Register) (keelwright.Record, error) {
+// Confirm says that it has every part, and only the marks that it was given.
+func (s *idleStore) Confirm(_ context.Context, part keelwright.Part) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	epoch := part.Tx.Epoch()
+	switch {
+	case !protocol.IDFromBytes(part.Tx).Epoch.Series.IsMark():
+		return nil
+	case slices.ContainsFunc(s.floors, func(floor keelwright.Epoch) bool { return floor.Series == epoch.Series && floor.Number > epoch.Number }):
+		return keelwright.ErrForgotten
+	}
+	return keelwright.ErrLost
+}
+
+func (*idleStore) Identity(context.Context, uint64) (uint64, error) { return 1, nil }
+
+func (*idleStore) Recover(context.Context, keelwright.Part, keelwright.Register) (keelwright.Record, error) {
 	return keelwright.Record{State: keelwright.PartVetoed}, nil
 }
 
-func (idleStore) Begin(context.Context, string, keelwright.WorkInfo) (keelwright.Work, error) {
+func (*idleStore) Begin(context.Context, string, keelwright.WorkInfo) (keelwright.Work, error) {
 	return idleWork{}, nil
 }
 
