@@ -21,6 +21,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -46,7 +47,16 @@ const (
 	manyOldDisks   harmKind = "many old disks"   // any number, so that only an outcome which some store has is sure to stand
 )
 
+// From firstEvenSchedule on, the groups have four or six members. Each tenth seed before that is also played there.
+const firstEvenSchedule = 10_000_000_000
+
 func TestRandomSchedules(t *testing.T) {
+	var seeds []uint64
+	for seed := *firstSchedule; seed < *firstSchedule+*schedules; seed++ {
+		if seeds = append(seeds, seed); seed%10 == 0 && seed < firstEvenSchedule {
+			seeds = append(seeds, firstEvenSchedule+seed)
+		}
+	}
 	for _, harm := range []harmKind{fBadDisks, emptyVolumes, restoredStore, lyingService, manyEmptyDisks, manyOldDisks} {
 		t.Run(string(harm), func(t *testing.T) {
 			t.Parallel()
@@ -54,15 +64,15 @@ func TestRandomSchedules(t *testing.T) {
 			var wg sync.WaitGroup
 			for range runtime.GOMAXPROCS(0) {
 				wg.Go(func() {
-					for n := next.Add(1); n <= *schedules; n = next.Add(1) {
-						if broken := playSchedule(*firstSchedule+n-1, harm); broken != "" && failed.Add(1) <= 20 {
-							t.Errorf("seed %d: %s", *firstSchedule+n-1, broken)
+					for n := next.Add(1); n <= uint64(len(seeds)); n = next.Add(1) {
+						if broken := playSchedule(seeds[n-1], harm); broken != "" && failed.Add(1) <= 20 {
+							t.Errorf("seed %d: %s", seeds[n-1], broken)
 						}
 					}
 				})
 			}
 			wg.Wait()
-			t.Logf("%d of %d seeds failed", failed.Load(), *schedules)
+			t.Logf("%d of %d seeds failed", failed.Load(), len(seeds))
 		})
 	}
 }
@@ -844,7 +854,10 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 	if w.harm == lyingService {
 		w.size, w.groups = oneOf(w, 3, 3, 3, 5), 1
 	}
-	if w.size == 5 {
+	if seed >= firstEvenSchedule {
+		w.size = oneOf(w, 4, 4, 6)
+	}
+	if w.size >= 5 {
 		w.groups = min(w.groups, 2)
 	}
 	w.many = harm == manyEmptyDisks || harm == manyOldDisks
@@ -887,7 +900,7 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 		for _, a := range w.accs[g*w.size:][:w.size] {
 			a.twins = nil
 		}
-		for _, i := range w.r.Perm(w.size)[:w.size/2] {
+		for _, i := range w.r.Perm(w.size)[:quorum.Forgetful(w.size)] {
 			w.victims[g] = append(w.victims[g], w.accs[g*w.size+i])
 		}
 	}

@@ -46,7 +46,7 @@ var recoveryBugs = []bug{
 		{protocol, "case !from.has(m.Service): // a service votes only as itself", "case ga.peers.services[m.Service] == nil:"},
 	}},
 	{"four-of-five-go-wide", "F+2 acceptors make a quorum without any participant, so five survive only one bad disk.", []edit{
-		{protocol, "a.acceptors() >= a.Size }", "a.acceptors() >= min(a.Size/2+2, a.Size) }"},
+		{protocol, "a.acceptors() >= WideSize(a.Size) }", "a.acceptors() >= min(a.Size/2+2, WideSize(a.Size)) }"},
 	}},
 	{"wide-quorum-asks-nobody", "After a majority has restarted, a transaction with no record is aborted at once.", []edit{
 		{protocol, "inDoubt && co.awaitsReports(c)", "false"},
@@ -194,7 +194,7 @@ var recoveryBugs = []bug{
 		{protocol, "c.refusedBy.Add(from)", "c.refusedBy |= 1 << from &^ co.peers.tallyOf(1<<from, c.epoch.series).Unrestarted()"},
 	}},
 	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
-		{protocol, "return a.Majority() && a.Participants == All", "return a.Intact > a.Size/2 && a.Participants == All"},
+		{protocol, "a.Majority() && a.Participants == All", "a.Intact > a.Size/2 && a.Participants == All"},
 	}},
 	{"unrestarted-are-trusted", "F+1 acceptors that have never restarted make do with one participant.", []edit{
 		{protocol, "	Lost   int //", "Unrestarted int\nLost int //"},
@@ -232,7 +232,7 @@ var recoveryBugs = []bug{
 		{protocol, "case m.ordinal > t.incarnationsKnown:", "case false:"},
 	}},
 	{"stale-seat", "A series names only the boot that its opener last saw of an absent member.", []edit{
-		{protocol, "s.Unconfirmed = append(s.Unconfirmed, b)", ""},
+		{protocol, "unconfirmed = append(unconfirmed, b)", ""},
 	}},
 	{"loss-never-made-good", "A disk that has caught up still counts as lost in an old series.", []edit{
 		{protocol, "cu.repaired = cu.claimLostIncarnations()", ""},
@@ -314,7 +314,7 @@ var recoveryBugs = []bug{
 		{protocol, `return p.evidence.forgotten && !p.evidence.vetoed && p.evidence.appliedBy == ""`, `return p.evidence.forgotten && !p.evidence.vetoed && p.evidence.appliedBy == "" && (p.best == nil || p.best.Ballot.Round < ClosingStride)`},
 	}},
 	{"floor-before-every-list", "A floor rises before every member has the list.", []edit{
-		{protocol, "below = min(below, theirs.NextGap(0))", "_ = theirs"},
+		{protocol, "min(below, theirs.NextGap(0))", "max(below, 0*theirs.NextGap(0))"},
 	}},
 	{"floor-before-the-sync", "A member says that it has a list before that is on disk.", []edit{
 		{protocol, "m.Missing = m.Missing.Plus(s.unsaved)", ""},
@@ -350,7 +350,7 @@ var recoveryBugs = []bug{
 		{protocol, "seen.Index > cu.log.synced {", "false {"},
 	}},
 	{"one-clock-expires", "The fastest clock ends the retention.", []edit{
-		{protocol, "slices.Sorted(slices.Values(s.aged))[pr.cfg.Size/2]", "slices.Max(s.aged)"},
+		{protocol, "slices.Sorted(slices.Values(s.aged))[(pr.cfg.Size-1)/2]", "slices.Max(s.aged)"},
 	}},
 	{"learner-trusts-its-profile", "A client or a participant counts a majority by the size in its profile.", []edit{
 		{protocol, "max(size, int(m.Size))", "size"},
@@ -358,7 +358,7 @@ var recoveryBugs = []bug{
 
 	// An abort in ballot 0.
 	{"any-no-is-final", "A \"no\" that is not a veto is proposed in ballot 0.", []edit{
-		{protocol, "case m.Vetoed:", "case !m.Prepared:"},
+		{protocol, "case m.Vetoed && ", "case !m.Prepared && "},
 	}},
 	{"ballot-0-overwritten", "An acceptor accepts a second value in ballot 0.", []edit{
 		{protocol, "case accepted != p.Votes.Outcome():", "case false:"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
 )
 
 // A closer must propose an accepted list unchanged. That matters only if some member holds votes
@@ -29,7 +30,9 @@ func (w *world) interruptClosing() fault {
 	w.burst(8)
 	mend := w.inflict(w.cut("partition", apart, others), w.between(w.longest/8, w.longest))
 	g.onListAccepted = func(a *acceptor, m protocol.Close2a) {
-		closer := slices.IndexFunc(members, func(a *acceptor) bool { return slices.Contains(a.boots, m.Ballot.Owner) })
+		closer := slices.IndexFunc(members, func(a *acceptor) bool {
+			return slices.Contains(a.boots, m.Ballot.Owner) || w.even() && a.member == paxos.Closer(m.Ballot)
+		})
 		if closer < 0 || members[closer] == a || !w.leavesOutVotes(m, absent) && w.chance(0.9) {
 			return
 		}

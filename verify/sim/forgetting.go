@@ -11,14 +11,15 @@ import (
 // The worst that one bad disk can do is to decide with F members, forget, and be asked again when
 // only the other F are to be had. Chance alone seldom arranges that, so these faults do.
 
-// sides splits the members other than the victim into two halves.
+// sides splits the members other than the victim into two halves. In an even group one is left over, and belongs to both quorums.
 func (w *world) sides(g *group) (first, second []*process) {
 	for _, a := range shuffled(w.dice, g.members) {
 		if a != g.victim {
 			first = append(first, a.process)
 		}
 	}
-	return first[:len(first)/2], first[len(first)/2:]
+	half := len(first) / 2
+	return first[:half], first[len(first)-half:]
 }
 
 // handOver lets the victim work with one side for a while, and then with the other.

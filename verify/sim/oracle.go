@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -68,7 +69,7 @@ type acceptance[T any] struct {
 	sound    uint16                             // those that had lost nothing since the series opened
 	at       [protocol.MaxMembers]time.Duration // when each first did
 	tellable bool                               // F+1 disks have held it
-	wide     bool                               // all have
+	wide     bool                               // a wide quorum has
 }
 
 // add reports whether the value is now saved, whether or not anybody has noticed. In a higher ballot
@@ -86,7 +87,10 @@ func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID, b protocol.Ballot)
 		x.sound |= 1 << a.member
 	}
 	disks, sound := bits.OnesCount16(x.disks), bits.OnesCount16(x.sound)
-	x.tellable, x.wide = disks >= majority, disks == w.size
+	x.tellable, x.wide = disks >= majority, disks >= quorum.WideSize(w.size)
+	if w.even() {
+		return sound >= majority
+	}
 	return b.IsZero() && sound >= majority || x.wide && (!w.manyWipes || sound >= majority)
 }
 
@@ -189,6 +193,9 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 			}
 		}
 		if r.Ballot.IsZero() && outcome == protocol.Aborted {
+			if w.even() {
+				w.violate("one value in a ballot", "%s has accepted an abort of %v in ballot 0", a.name, t.ID)
+			}
 			if !t.wasVetoed && !t.exposed {
 				w.violate("ballot 0 carries final votes", "%s has accepted an abort of %v, which no store has vetoed", a.name, t.ID)
 			}
@@ -202,7 +209,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if t.ballots[key] == nil {
 			t.ballots[key] = &acceptance[protocol.Outcome]{value: outcome}
 		}
-		if t.ballots[key].value != outcome && !t.exposed {
+		if t.ballots[key].value != outcome && (!t.exposed || w.even()) {
 			w.violate("one value in a ballot", "%v has two in ballot %v", t.ID, r.Ballot)
 		}
 		if t.ballots[key].add(a, r.ID.Epoch.Series, r.Ballot) {
@@ -215,7 +222,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if r.List.Doubtful {
 			c.doubtful = append(c.doubtful, r.List)
 		}
-		key := keyOf(c.ballots, r.Ballot, w.resumes, func(l []protocol.Digest) bool { return slices.Equal(l, r.List.Committed) })
+		key := keyOf(c.ballots, r.Ballot, w.resumes && !w.even(), func(l []protocol.Digest) bool { return slices.Equal(l, r.List.Committed) })
 		if c.ballots[key] == nil {
 			c.ballots[key] = &acceptance[[]protocol.Digest]{value: r.List.Committed}
 		}
@@ -258,10 +265,14 @@ func (w *world) noteListed(a *acceptor, s protocol.SeriesID, epochs protocol.Ran
 // has retired may have had a member that never knew of the series, and its successor answers for it.
 func (w *world) onFloors(from protocol.GroupID, m protocol.Floors) {
 	for _, floor := range m.Below {
-		for i, epochs := range w.listed[floor.Series][:w.size] {
-			if floor.Series.Group() == from && epochs.NextGap(0) < floor.Number {
-				w.violate("a floor follows every member's list", "a floor is %v, and member %d has had only %v on disk", floor, i, epochs)
+		have := 0
+		for _, epochs := range w.listed[floor.Series][:w.size] {
+			if epochs.NextGap(0) >= floor.Number {
+				have++
 			}
+		}
+		if floor.Series.Group() == from && have < quorum.WideSize(w.size) {
+			w.violate("a floor follows a wide quorum's lists", "a floor is %v, and the members have had only %v on disk", floor, w.listed[floor.Series][:w.size])
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (co *coordinator) mayPress(c *coordination) bool {
 		}
 	}
 	s := c.epoch.series
-	return !co.peers.canGoWide(s) && co.peers.canDecideIn(s) && c.epoch.Promised(c.id.Digest).IsZero() &&
+	return !co.even() && !co.peers.canGoWide(s) && co.peers.canDecideIn(s) && c.epoch.Promised(c.id.Digest).IsZero() &&
 		(c.pressedAt == 0 || co.now < c.pressedAt+maxRivalTimeout)
 }
 
@@ -62,7 +62,7 @@ func (c *coordination) pressedFor(service string) bool {
 func (tk *takeover) awaitsDirectVotes(c *coordination) bool {
 	g, begun := tk.gatherer.gatherings.get(c.id)
 	s := c.epoch.series
-	return begun && g.accepted.Outcome == protocol.Undecided && c.highest.IsZero() && !c.pressAnswered && !tk.peers.path.direct &&
+	return begun && !tk.even() && g.accepted.Outcome == protocol.Undecided && c.highest.IsZero() && !c.pressAnswered && !tk.peers.path.direct &&
 		!tk.peers.canGoWide(s) && tk.peers.canDecideIn(s) && (c.pressedAt == 0 || tk.now < c.pressedAt+maxRivalTimeout)
 }
 

@@ -26,7 +26,7 @@ func (lg *ledger) noteUnrecoverable(s *series) {
 			lost.Add(i)
 		}
 	}
-	if lg.peers.isMajority(lost) && len(s.withoutList()) > 0 {
+	if 2*lost.Count() >= lg.cfg.Size && len(s.withoutList()) > 0 {
 		lg.markUnrecoverable(s)
 	}
 }

@@ -59,7 +59,11 @@ func (ws *witnesses) prune() {
 }
 
 // olderThanAReplacement reports whether a machine may have been replaced since a series opened.
+// That does not matter in an even group, where the old machine is just a slow member of the series that name its disk.
 func (ws *witnesses) olderThanAReplacement(s protocol.SeriesID) bool {
+	if ws.even() {
+		return false
+	}
 	if ws.inherited(s) { // we do not know that group's founding, which its stamps count from
 		g, _ := ws.layout.Group(s.Group())
 		return g.Replacements() > 0

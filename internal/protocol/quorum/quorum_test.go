@@ -19,9 +19,9 @@ func answers(members string, p quorum.Participants) quorum.Answers {
 func TestHowManyParticipantsAQuorumNeeds(t *testing.T) {
 	const never = quorum.All + 1
 	for needed, groups := range map[quorum.Participants][]string{
-		quorum.None: {"i", "iii", "iil", "iiiii", "iiiil", "iiill"},
+		quorum.None: {"i", "iii", "iil", "iiiii", "iiiil", "iiill", "iii-", "iiil", "iiii--", "iiiill"},
 		quorum.All:  {"ii-", "il-", "ill", "iii--", "iiii-", "iiil-", "iill-", "ill--", "iilll", "illll"},
-		never:       {"l", "i--", "ll-", "lll", "ii---", "lll--", "lllll"},
+		never:       {"l", "i--", "ll-", "lll", "ii---", "lll--", "lllll", "ii--", "iill", "iii---", "iiil--", "iiilll"},
 	} {
 		for _, members := range groups {
 			for p := quorum.None; p <= quorum.All; p++ {
@@ -46,5 +46,12 @@ func TestAnUnknownSeriesNeedsEveryParticipant(t *testing.T) {
 		if a.UnknownSeries = true; a.InHigherBallot() != (p == quorum.All) || a.InBallotZero() != (p == quorum.All) {
 			t.Errorf("%+v: InHigherBallot = %v, InBallotZero = %v", a, a.InHigherBallot(), a.InBallotZero())
 		}
+	}
+}
+
+func TestAnUnknownSeriesHasNoQuorumInAnEvenGroup(t *testing.T) {
+	a := answers("iiiiii", quorum.All)
+	if a.UnknownSeries = true; a.InHigherBallot() || a.InBallotZero() {
+		t.Errorf("%+v is a quorum, though nobody knows whose disks those are", a)
 	}
 }

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
+)
+
+// FirstEvenSeed is the first seed whose groups have four or six acceptors. From there every range of seeds comes again,
+// with the same faults. One disk may be silently old, and in a group of six a second is empty at the same time.
+const FirstEvenSeed = 10_000_000_000
+
+func (p *plan) even() bool { return quorum.Even(p.size) }
+
+// owedByEvenGroup is P4 for an even group. It takes a majority of disks that have lost nothing since the series opened, and
+// excuses nothing for a service, whether that is away, restored or lying, unless the abort is presumed.
+func (w *world) owedByEvenGroup(g *group, x wait) time.Duration {
+	earliest, series := protocol.Never, x.t.ID.Epoch.Series
+	abstains := func(a *acceptor) bool {
+		if series.Group() != g.id {
+			return a.bad // it may have yet to copy the list
+		}
+		return !a.soundIn(series) || w.emptyVolumes && w.incarnations[series][a.member] == 0
+	}
+	for _, members := range g.subsets(g.majority()) {
+		if slices.ContainsFunc(members, abstains) {
+			continue
+		}
+		since := w.anyTalkingToAll(x.waiters, members)
+		for _, a := range members {
+			since = max(since, w.talkingToAll(a.process, members))
+		}
+		if w.needsEveryService(g, x.t) {
+			since = max(since, w.servicesTalkingSince(x.t, members))
+		}
+		earliest = min(earliest, since)
+	}
+	return earliest
+}
