@@ -142,8 +142,8 @@ type Transaction struct {
 	Votes        []Vote    `json:"votes,omitempty"`
 	Coordinating bool      `json:"coordinating"`
 	Progress     *Progress `json:"progress,omitempty"` // while coordinating
-	// Undecidable means that a majority of the disks that could have saved its outcome are lost, that a service
-	// disputes its abort, or that it has expired.
+	// Undecidable means that a majority of the disks that could have saved its outcome are lost, that its
+	// abort is only presumed, or that it has expired.
 	Undecidable bool `json:"undecidable,omitempty"`
 	// Forced is the outcome that an operator has had this acceptor tell the services, if any.
 	Forced string `json:"forced,omitempty"`

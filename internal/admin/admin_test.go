@@ -132,6 +132,7 @@ func TestConclude(t *testing.T) {
 		"accepted everywhere, no driver": {[]*Transaction{accepted, accepted, accepted}, Verdict{Outcome: "unknown", Orphaned: true}},
 		"being driven":                   {[]*Transaction{accepted, &someTx}, Verdict{Outcome: "unknown", Coordinators: []uint16{1}, WaitingFor: []string{"yard"}}},
 		"beyond every member":            {[]*Transaction{{Undecidable: true}, {Undecidable: true}}, Verdict{Outcome: "unknown", Undecidable: true}},
+		"presumed, so a lookup may tell": {[]*Transaction{{Accepted: Presumed, Undecidable: true}}, Verdict{Outcome: "unknown", Orphaned: true, Presumed: true}},
 		"the silent one may know":        {[]*Transaction{{Undecidable: true}, nil}, Verdict{Outcome: "unknown"}},
 		"one knows":                      {[]*Transaction{accepted, &someTx, {Outcome: "committed"}}, Verdict{Outcome: "committed"}},
 		"one has yet to expire it":       {[]*Transaction{{Outcome: "expired"}, {Outcome: "committed"}, {Outcome: "expired"}}, Verdict{Outcome: "committed"}},

@@ -26,7 +26,12 @@ type Verdict struct {
 	Orphaned bool `json:"orphaned,omitempty"`
 	// Undecidable means that every acceptor answered, and that none can ever learn the outcome.
 	Undecidable bool `json:"undecidable,omitempty"`
+	// Presumed means that the acceptors had no record of it, and have yet to hear from its services that none applied it.
+	Presumed bool `json:"presumed,omitempty"`
 }
+
+// Presumed is what a [Transaction] has accepted if its abort is only presumed.
+const Presumed = "presumed"
 
 // Conclude sums up the views. It only repeats an outcome that some acceptor knows, and never
 // counts accepted votes itself: the quorum rule has one home, in the protocol.
@@ -43,6 +48,7 @@ func Conclude(answers []Answer[Transaction]) Verdict {
 			known = tx
 		}
 		accepted = accepted || tx.Accepted != ""
+		pending.Presumed = pending.Presumed || tx.Accepted == Presumed && tx.Forced == ""
 		if tx.Coordinating {
 			pending.Coordinators = append(pending.Coordinators, a.Acceptor)
 			if p := tx.Progress; p != nil && (pending.Progress == nil || p.Age > pending.Progress.Age) {
@@ -56,7 +62,7 @@ func Conclude(answers []Answer[Transaction]) Verdict {
 	if known != nil {
 		return Verdict{Outcome: known.Outcome, Cause: known.Cause, Service: known.Service, Reason: known.Reason}
 	}
-	pending.Undecidable = len(answers) > 0 && !slices.ContainsFunc(answers, func(a Answer[Transaction]) bool { return a.View == nil || !a.View.Undecidable })
+	pending.Undecidable = !pending.Presumed && len(answers) > 0 && !slices.ContainsFunc(answers, func(a Answer[Transaction]) bool { return a.View == nil || !a.View.Undecidable })
 	pending.Orphaned = accepted && pending.Coordinators == nil && !pending.Undecidable
 	return pending
 }
@@ -76,6 +82,8 @@ func (v Verdict) Summary() string {
 		return "expired: it was decided too long ago to tell how, and may have committed."
 	case v.Undecidable:
 		return "unknown for good: a majority of the disks have been lost since it began, or it never did. See `keelwright force --help`."
+	case v.Presumed:
+		return "unknown: the acceptors have no record of it, and say that it aborted only once none of its services has applied it. Start any that is down. If one is gone for good, or has applied its part, see `keelwright force --help`."
 	case v.Progress != nil:
 		return fmt.Sprintf("undecided for %v: acceptor %d is waiting for %s.", v.Progress.Age.Round(time.Millisecond), v.Progress.Coordinator, v.Progress.WaitingFor())
 	case v.Orphaned:

@@ -1,6 +1,6 @@
 # core-44. A service can hold up a lookup of a transaction that it has no part in
 
-**Open.**
+**Fixed** by [waiting for the first service](../silence-is-not-an-abort.md), after which no stranger need be asked. The test passes. What follows is the history before that.
 
 **How it showed.** Every disk was whole, and a majority had restarted. A client looked up a presumed abort whose first service was down. A service with no part in it said that it had applied one, and the lookup got no answer.
 That breaks the promise that a credential harms only its own transactions (C2). It ends when a service that holds a part asks, the first service returns, or the liar is revoked. The acceptors' logs name the liar, and no lock waits for it.

@@ -1,6 +1,6 @@
 # core-45. A flood of lookups can keep a disputed transaction from being forced
 
-**Partly open.**
+**Fixed.** A told abort is now charged to the credential that asked, and the filter is gone; see [the rule for silence](../silence-is-not-an-abort.md). What follows is the history before that.
 
 **How it showed.** By reading, and then in a test. After a majority had restarted, any client could look up 16,384 invented ids. If the disks had lost a commit in one of the epochs that it named next, `force` was refused for that dispute, and its locks stayed held.
 It takes more than F bad disks, but one credential harms others' transactions, against C2.

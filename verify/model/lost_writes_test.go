@@ -5,11 +5,11 @@ import (
 	"testing"
 )
 
-// This is why core-8 stays open. Every acceptor has restarted and has no record, one participant holds its part and knows
+// This is why silence is not an abort. Every acceptor has restarted and has no record, one participant holds its part and knows
 // nothing more, and the other is away. That one may have applied its part, or may never have prepared.
 //
-// In the second history no disk is bad, and the guarantees have all the acceptors release the lock within five seconds.
-// They cannot commit, since a vote is missing. So they abort, and do the same in the first.
+// In the second history no disk is bad, and the acceptors cannot commit, since a vote is missing. In the first they must not
+// abort. So they wait in both; see package dispute.
 func TestAllTheAcceptorsCannotTellLostWritesFromAServiceThatNeverPrepared(t *testing.T) {
 	t.Parallel()
 	for away, m := range map[partState]Model{

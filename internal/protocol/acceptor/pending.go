@@ -55,6 +55,8 @@ func (x *doubt) progress(now protocol.Time) Progress {
 	for i, name := range x.services {
 		if x.round.Silent().Has(i) {
 			p.Awaited = append(p.Awaited, name)
+		} else if x.round.Unfinished().Has(i) {
+			p.Prepared = append(p.Prepared, name)
 		}
 	}
 	return p

@@ -1,0 +1,35 @@
+# In an odd group, a replaced machine is a bad disk
+
+**Problem.** [core-9](bugs/core-9-a-replaced-machine-changes-an-abort.md) was patched four times, and each patch left another history in which a replaced machine comes back and changes an outcome.
+The patches themselves caused four known issues. We needed to know whether what remains is a bug or a limit.
+
+## The argument
+
+1. **A seat with two machines is a bad disk.** The quorum rule counts seats. A seat is good if each answer from it reflects every promise and acceptance that it gave before.
+   After a replacement the new machine lacks the old one's, and the old one lacks the new one's. No step of the group's can mend the second half, because the old machine need never hear anything again.
+   So the seat is bad for as long as the old machine can run. Catching up mends only the first half.
+2. **The quorum rule allows for F bad seats, whatever they do.** Any two quorums share F+1 acceptors or every participant, and the proof asks nothing of the other F. The model checks that with *replaced* disks among them.
+   So a replaced machine and at most F-1 other bad disks change no outcome.
+3. **Every history that remains has F+1.** With F = 1:
+
+   | history | bad seats |
+   | --- | --- |
+   | The old machine meets a member that was resumed from a snapshot. | 2 |
+   | It meets an empty disk and an old one. | 3 |
+   | It meets an empty disk, and both groups reach two replicas of a service at once. | 2 |
+
+4. **The acceptors alone cannot do better.** Let C have accepted a commit that is on its way to B. In one history B gets it a moment later, and the two commit, as a majority does in every healthy commit.
+   In the other C is cut off and replaced, the group aborts, and B is then resumed from a snapshot of that first moment. B and C are in the same states and get the same messages in both. So they commit in both.
+
+Only the services could tell those two apart, if no commit were told until they had been asked a second time. That adds a round trip and a sync at each service to every commit, and makes a saved commit
+wait for a service that dies after its vote. That is no longer Paxos Commit, in which F+1 acceptors save a decision.
+
+## What follows
+
+The guarantees state it once: a replaced machine counts as one of the F bad disks until it is destroyed. The defences that exist stay, since they cover the likeliest histories beyond that, such as the old machine with one empty disk. No more are added.
+
+If the new disk abstained in older series, the old machine would be merely a slow member. But two of three could then never close those epochs, and their locks would wait for dead services.
+[An even group](even-groups.md) can afford that rule.
+
+**Tests** (`internal/protocol`). `TestAReplacedMachineAloneCannotChooseAStrayCommit` is at the limit. `TestAResumedAcceptorAndAReplacedMachineAreBeyondTheLimit` and `TestAReplacedMachineAndTwoBadDisksAreBeyondTheLimit` are the first two
+rows. Each demands one outcome once the old machine is destroyed, and with the other disk less bad, and shows the split otherwise. The third row is in `verify/model/disputes`.

@@ -1,0 +1,70 @@
+# After a majority has restarted, silence is not an abort
+
+**Problem.** One power cut can take the last writes of every disk that ignores a sync. A commit that one service has applied then has no record at any acceptor. We asked the services before telling such an abort, but passed over any
+that was away, and after a power cut services are often late. If the late one was the only witness, another discarded its part ([core-8](bugs/core-8-more-than-f-old-disks.md)). In 40 seeds of the simulator's power cut,
+503 commits had no witness that stayed up, beside 911 that had one.
+
+The acceptors cannot tell that history from one in which every disk is whole and the absent service never prepared (`verify/model/lost_writes_test.go`). So they must either risk the split or wait in both.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Pass over a service that is away, as at `28b0bb78`. | Locks never wait, and a commit can be split. |
+| Have a closing ask every service first. | No split, but the group cannot catch up while any service is down. |
+| Wait for every service before telling the abort. | No split. It was tried and rejected, because locks then wait for a service that is down, and `force` was refused. |
+| The same, with `force` allowed at once (`3433120a`). | Chosen. P4 asks for all the participants, so only our own further promise, O14, is narrowed. A split is worse than a wait. |
+
+An abort that is presumed only because a machine was replaced still passes over a service that is away, since there the holder's own register is a witness. To know that this is the only cause takes a majority that is in reach and has not restarted.
+
+## What else the rule needed
+
+**Past the retention.** A dropped list told a holder "no commit named you", which is the same guess an hour later. A prototype had the holder wait for an operator instead. That is safe, but breaks P4 with whole disks, for any service
+that is away for the retention after a blackout. So there are two parts:
+
+- The tombstone of a doubtful list counts as having named every service. It uses a reserved tag in the list of names that tombstones already carry, so it reaches new disks and successors, and older builds pass it on.
+- The list, and the services' floors, stay until every service has said that it holds nothing in that series. A service says where it does hold something by adding epoch 0 of those series to its `Settled`, which an older acceptor ignores.
+  This part only spares the operator. If it is wrong, as it is for a service of an older build, the first part holds.
+
+**Lookups by id.** An id names only its first service, so when that was away we asked all the others, and a stranger could hold up the answer ([core-44](bugs/core-44-a-stranger-holds-up-a-lookup.md)). Now the first service is waited for. It either
+refutes the commit or gives the roster, and no stranger is asked.
+
+**Floods.** A told abort is saved, so that no lie can get it overruled by `force`. Anybody can invent ids, so that was bounded for all credentials together, with a 16 MiB Bloom filter beyond the bound, and a restart lost the filter
+([core-45](bugs/core-45-a-flood-of-lookups-bars-force.md)). A bound for each credential had been rejected, because a busy client would go unanswered. It is now 65,536, which is all that a coordinator can have in flight. Beyond it an abort is still told once no
+service can hold a part, since no order could then apply one. The filter is gone.
+
+**Replicas.** A replica may have heard of a commit that it has yet to apply, while another answers for the store. To wait for every replica lets one that cannot answer keep locks. To ask them all about every abort had been rejected for its cost.
+They are now all asked, and given half a second, only when no service has vetoed. That is the one case in which the abort is a guess.
+
+**One state machine.** `doubt.go` and `witnesses.go` each had a round of questions of their own, and `findings.go` had the rules mixed with their transport. Package `dispute` now has the rules, the model calls them, and one loop asks.
+The four files had 921 lines, and the three that are left have 641, beside 347 in the package. So the code did not shrink. The wait, and the keeping of lists, took what the filter and the second round gave back.
+
+## Wrong guesses
+
+- The first version ruled out lost writes if a majority had not restarted "when we last heard". A member that had lost touch with a peer took it for unrestarted, and split a commit. That was found by reading, after 1,640 seeds had passed (`87d78472`).
+- We meant to answer a lookup for a service that no acceptor has heard of. But the disks may have lost its name too, so that waits as well.
+- To allow `force` we widened "undecidable", and `keelwright tx` then stopped looking such transactions up. It now shows them as presumed.
+
+## What it costs
+
+- **Availability.** After a majority has restarted, a service that stays down keeps the other services' locks in the transactions that were under way with it, and had not been saved, until it returns or an operator forces them. Their lookups stay *unknown*.
+  No new transaction is affected, except by those locks. In a group of one, every restart is a majority's. A rolling restart is not, if each member catches up before the next.
+- **Space.** While any service that the acceptors know of stays away, the lists of the epochs that were open at the restart are kept, and the services keep their records of those. That is about the last 20 s of traffic for each blackout, and it is for good if a service never returns.
+- **Nothing on the path of a commit.** `Settled` is sent every two seconds, and grows by one entry for each series in which the service holds a part. `peak` was not measured.
+
+## The limit: an outcome that no disk has
+
+Let every service hold its part, and let no acceptor have a record. There are three ways to get there: the votes were still on their way, a commit was told to the client and lost, or an abort was. Every disk and every process in reach is the same in all three.
+In the first no disk is bad, so P4 demands a decision. That decision contradicts the client in one of the other two. So no design keeps an outcome that only a client had.
+
+The same goes for a service that had heard of the outcome only in the memory of a replica which is now out of reach, since that cannot be told from one that has died. If it comes back and applies its part, the transaction is split.
+
+`TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing` shows the limit. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
+
+**Not covered.** The rule is about the lack of a record. With more than F old disks the acceptors could also come back with a record that a later ballot had outbid, and believe it. That takes two ballots with opposite values, and every disk
+going back to between them. No seed has shown it. An abort that only a minority reports could be presumed too, but a commit could not without a new format for lists. P1 and P2 are promised for F bad disks, and this is beyond that.
+
+## Checks
+
+The model has 3,123 states with lost writes and 4,844 with lies, and nine weakened rules each fail. It now lets a service stay away for ever, and the list be dropped at any time. The simulator's power cut now forbids any abort of what any service has applied.
+Nine new planted bugs are in `verify/mutants/silence.go`.
