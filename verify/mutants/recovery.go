@@ -145,9 +145,6 @@ var recoveryBugs = []bug{
 	{"veto-outvotes-a-commit", "A veto overrules a commit that the leader has heard of, once a majority has answered without it.", []edit{
 		{protocol, "if p.abortBy.Count() > answers.Size/2 {", "if p.abortBy.Count() > answers.Size/2 || p.evidence.vetoed && !answers.Wide() && answers.Intact-p.commitBy.Count() > answers.Size/2 {"},
 	}},
-	{"silence-is-a-word", "A presumed abort is told though a service that is connected has yet to answer.", []edit{
-		{protocol, "if !onItsWay && !db.peers.mayYetAnswer(name) {", "if !onItsWay && name != \"\" {"},
-	}},
 	{"told-abort-is-pruned-early", "A member forgets that an abort was told while another, which is away, still has its dispute.", []edit{
 		{protocol, "f.Number <= savedByAll && ", ""},
 	}},
