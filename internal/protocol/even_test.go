@@ -175,27 +175,34 @@ func TestAnEvenGroupAbortsOnlyInABallotForTheAbort(t *testing.T) {
 	}
 }
 
-// Only B has accepted t1's commit, so A's guess at the list is wrong. Were that ballot to propose what phase 1 finds, A could
-// be resumed from a snapshot and propose another list in it.
+// Of the survivors only B has accepted t1's commit, so the closer's guess at the list is wrong. Were that ballot to propose what
+// phase 1 finds, the closer could be resumed from a snapshot and propose another list in it.
 func TestAnEvenGroupClosesOnlyInABallotForTheList(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, six)
-	r.delay("A C D E F", "Phase2a")
-	r.delay("B", "Ask")
-	id := r.submit("A")
+	r.delay("A D E F", "Phase2a")
+	id := r.submit("C")
 	r.down("port", "vessel", "client", "C", "F")
-	r.delay("A B D E", "Phase1a Close2a")
-	r.run(30 * time.Second)
-	owner, proposed := r.process("A").acceptor().Status().Incarnation, false
-	for _, d := range r.held {
-		if m, ok := d.message.(protocol.Close2a); ok && m.Epoch == id.Epoch && d.from.name == "A" {
-			if proposed = true; m.List.Outcome(id.Digest) != protocol.Committed || m.Ballot.Owner != paxos.OwnerFor(m.List, 0, owner) {
-				t.Fatalf("A proposes %+v", m)
+	r.delay("A B D E", "Close2a")
+	proposed := false
+	for range 300 {
+		r.run(100 * time.Millisecond)
+		for _, d := range r.held {
+			m, ok := d.message.(protocol.Close2a)
+			if ok && m.Epoch == id.Epoch && d.from.name != "B" {
+				owner := paxos.OwnerFor(m.List, d.from.who.Member, d.from.acceptor().Status().Incarnation)
+				if proposed = true; m.List.Outcome(id.Digest) != protocol.Committed || m.Ballot.Owner != owner {
+					t.Fatalf("%s proposes %+v", d.from.name, m)
+				}
+			}
+			if ok && !d.link.down {
+				d.to.machine.Receive(r.now, d.link.peer, m)
 			}
 		}
+		r.held = nil
 	}
 	if !proposed {
-		t.Error("A has proposed no list")
+		t.Error("no list was proposed")
 	}
 }
 

@@ -89,7 +89,7 @@ var recoveryBugs = []bug{
 		{protocol, "presumed := unknown && ", "presumed := unknown && len(c.Services()) == 0 && "},
 	}},
 	{"stranger-skips-the-witnesses", "Any service that is beyond its share has a presumed abort told without a question.", []edit{
-		{protocol, "default:\n\t\tdb.admission.reject(to.account, &db.rationed.Lookups)", "default:\ndb.tell(to.peer, abort, roster)"},
+		{protocol, "default:\n\t\tdb.admission.reject(to.account, &db.rationed.Lookups)", "default:\ndb.findings.saveTold(id, to.account)"},
 	}},
 	{"unmet-service-does-not-exist", "A new disk takes a service that it has not met to hold nothing.", []edit{
 		{protocol, "(!ws.peers.lost(ws.cfg.Self, s) || ws.peers.survivors(s) == 0)", "true"},
