@@ -27,7 +27,7 @@ that is away for the retention after a blackout. So there are two parts:
   This part only spares the operator. If it is wrong, as it is for a service of an older build, the first part holds.
 
 **Lookups by id.** An id names only its first service, so when that was away we asked all the others, and a stranger could hold up the answer ([core-44](bugs/core-44-a-stranger-holds-up-a-lookup.md)). Now the first service is waited for. It either
-refutes the commit or gives the roster, and no stranger is asked.
+refutes the commit or gives the roster, and no stranger is asked unless it does not exist.
 
 **Floods.** A told abort is saved, so that no lie can get it overruled by `force`. Anybody can invent ids, so that was bounded for all credentials together, with a 16 MiB Bloom filter beyond the bound, and a restart lost the filter
 ([core-45](bugs/core-45-a-flood-of-lookups-bars-force.md)). A bound for each credential had been rejected, because a busy client would go unanswered. It is now 65,536, which is all that a coordinator can have in flight. Beyond it an abort is still told once no
@@ -42,7 +42,8 @@ The four files had 921 lines, and the three that are left have 641, beside 347 i
 ## Wrong guesses
 
 - The first version ruled out lost writes if a majority had not restarted "when we last heard". A member that had lost touch with a peer took it for unrestarted, and split a commit. That was found by reading, after 1,640 seeds had passed (`87d78472`).
-- We meant to answer a lookup for a service that no acceptor has heard of. But the disks may have lost its name too, so that waits as well.
+- The first version also waited for a service that no acceptor had heard of, since the disks may have lost its name too. But we promise an answer to a transaction that names a service which does not exist (O15), and the audit's
+  `steps-groups` (seed 290113768) failed for it. Such a lookup is now answered, once the other services have had half a second to object. Nothing is saved and no service is told, so it cannot split the transaction.
 - To allow `force` we widened "undecidable", and `keelwright tx` then stopped looking such transactions up. It now shows them as presumed.
 
 ## What it costs
@@ -59,6 +60,9 @@ In the first no disk is bad, so P4 demands a decision. That decision contradicts
 
 The same goes for a service that had heard of the outcome only in the memory of a replica which is now out of reach, since that cannot be told from one that has died. If it comes back and applies its part, the transaction is split.
 
+And if the disks lose the very name of a service that had only just joined, a lookup by id of a transaction that begins with it looks like one for a service that does not exist. If no other service in reach has applied it, the lookup says *aborted*
+(`TestSilenceOfAServiceWhoseNameIsLostSplitsNothing`). This one rests on O15, and would go if such lookups were left unanswered after a blackout.
+
 `TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing` shows the limit. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
 
 **Not covered.** The rule is about the lack of a record. With more than F old disks the acceptors could also come back with a record that a later ballot had outbid, and believe it. That takes two ballots with opposite values, and every disk
@@ -67,4 +71,4 @@ going back to between them. No seed has shown it. An abort that only a minority 
 ## Checks
 
 The model has 3,123 states with lost writes and 4,844 with lies, and nine weakened rules each fail. It now lets a service stay away for ever, and the list be dropped at any time. The simulator's power cut now forbids any abort of what any service has applied.
-Nine new planted bugs are in `verify/mutants/silence.go`.
+Ten new planted bugs are in `verify/mutants/silence.go`.
