@@ -83,8 +83,7 @@ func (ws *witnesses) needsOne(id protocol.ID, services []string) bool {
 	return len(services) > 0 && !slices.ContainsFunc(services, ws.unheardOf) || !ws.knowsEveryService(id.Epoch.Series)
 }
 
-// noneExists reports whether, for all that we know, a transaction has no service at all. The first may have connected
-// since the round began.
+// noneExists reports whether, for all that we know, a transaction has no service at all.
 func (ws *witnesses) noneExists(id protocol.ID, services []string) bool {
 	heardOf := func(name string) bool { return !ws.unheardOf(name) }
 	return len(ws.firstServices(id)) == 0 && !slices.ContainsFunc(services, heardOf) && ws.knowsEveryService(id.Epoch.Series)
