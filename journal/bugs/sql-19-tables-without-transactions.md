@@ -1,6 +1,6 @@
 # sql-19. A write to a MyISAM table survives an abort
 
-**Partly open.**
+**Closed.** The server must enforce InnoDB, and have no table of another engine. The tests are `TestATableThatCannotRollBackIsRefusedWithTheFix`, `TestAnAbortUndoesAWriteThatAMigrationOvertakes` and `TestAMigrationThatOpenWouldRefuseStopsTheVotesAtOnce`. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
 
 **How it showed.** `Open` refused a database with such a table, but not one that was made while the service ran.
 
@@ -28,7 +28,7 @@ To lock `mysql.proc` from another connection during a `CALL`. A migration then w
 A third found that `placeLocks` refused too much ([sql-260](sql-260-ordinary-procedures-were-refused.md)).
 Four replicas making the same first calls, a standby, and a migration that waits for a held part showed no fault (`store/mysql/handles_test.go`).
 
-**Still open.** A migration that lands between the store's question and the write, in one of two cases.
+**What that left open.** A migration that lands between the store's question and the write, in one of two cases.
 
 *It spells a routine's name in another case, or with other accents* (the subtest that begins with "open" in `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock`). The server takes `POST` and `post` for one routine with two locks. These attempts failed:
 

@@ -1,6 +1,6 @@
 # sql-311. In MariaDB, some code for sql_mode = ORACLE is refused its own SQL%ROWCOUNT
 
-**Open.**
+**Closed.** The store no longer asks the server anything between statements, so no count is lost, and the test passes. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
 
 Found by a reviewer who attacked the fix of [sql-280](sql-280-a-write-that-had-not-run-hid-a-question.md).
 

@@ -1,5 +1,7 @@
 # sql-332. In MariaDB, a joined rollback took a row out of a full-text index
 
+**Closed.** The vote reads the transaction's metadata locks, and refuses a write to such a table in any database. The tests are `TestACascadeIntoAnotherDatabaseSpoilsNothing` and `TestARollbackLeavesAFullTextIndexAsItWas`. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
+
 Found by a tester of the Go client, on real processes.
 
 **How it showed.** A joined handler updated or deleted a row of a table with a `FULLTEXT` index, and rolled back. The row stayed, and no search found it again.
@@ -13,6 +15,6 @@ A first write to a full-text table of the store's own avoids the fault too. It w
 
 **Cost.** Since [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md), the write itself is refused unless its table is marked as trusted. Such a rollback aborts the try, even if the write changed no row. Reading the catalog takes one more query, and several if there is such an index.
 
-**Partly open.** A cascade into another database is not followed, so its rollback still takes the row out of the index. `TestACascadeIntoAnotherDatabaseSpoilsNothing` shows it, and is expected to fail. No fix was tried: the store reads one database's catalog at a time, and would have to read the foreign keys of all, also those that its user may not see.
+**What that left open.** A cascade into another database is not followed, so its rollback still takes the row out of the index. `TestACascadeIntoAnotherDatabaseSpoilsNothing` shows it, and is expected to fail. No fix was tried: the store reads one database's catalog at a time, and would have to read the foreign keys of all, also those that its user may not see.
 
 **Attacked** by a tester. Rolling back an indexed insert was refused, and rollbacks of other columns and tables still worked.

@@ -1,5 +1,7 @@
 # sql-335. In MariaDB, a part that was held across a restart committed without its full-text entries
 
+**Closed.** The vote reads the transaction's metadata locks, and refuses a write to such a table in any database. The mark is withdrawn. The test is `TestNoPartIsHeldThatARestartWouldLeaveOutOfASearch`. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
+
 Found by a tester of the Go client, on real processes.
 
 **How it showed.** A handler inserted into a table with a `FULLTEXT` index. The server was killed while the part was held, and somebody searched the table before the commit. No search found the row afterwards, and the next insert failed with a duplicate key.
@@ -13,4 +15,4 @@ The store cannot do better. It cannot keep other readers from the table until th
 
 **Cost.** A service that writes such text in its transactions is refused until it moves that text or adds the comment.
 
-**Partly open.** With the comment, the server's fault remains (`TestATrustedTableIsNotMissingFromASearchAfterARestart`). So it does for a cascade from another database, which the store does not follow (`TestACascadeIntoAnotherDatabaseSpoilsNothing`; see [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md)). Both tests are expected to fail.
+**What that left open.** With the comment, the server's fault remains (`TestATrustedTableIsNotMissingFromASearchAfterARestart`). So it does for a cascade from another database, which the store does not follow (`TestACascadeIntoAnotherDatabaseSpoilsNothing`; see [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md)). Both tests are expected to fail.

@@ -1,6 +1,6 @@
 # sql-340. In MariaDB, a later connection took a transaction's user variables
 
-**Partly open.**
+**Closed.** Connections no longer have sessions of their own to pass on, and `TestAConnectionWithTheTransactionsContextKeepsItsVariablesInAFullPool` passes. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
 
 Found by a tester who attacked the fix of [sql-333](sql-333-connections-shared-their-variables.md), on real processes. That fix caused it.
 
@@ -20,5 +20,5 @@ Now it is refused if its session has gone to a later connection, after code that
 
 A second tester attacked the refusal. GORM still worked, and 598 transactions on a pool of 8 with a lifetime of 100 ms were not refused.
 
-**Still open.** That tester found that a `db.Conn` with the right context is refused too, if a later statement waits for a full pool and gets a new connection. `database/sql` opens that one without the statement's context. Nothing is applied. Before the refusal, the same case committed `NULL`.
+**What that left open.** That tester found that a `db.Conn` with the right context is refused too, if a later statement waits for a full pool and gets a new connection. `database/sql` opens that one without the statement's context. Nothing is applied. Before the refusal, the same case committed `NULL`.
 `Heir` and `Stranger` could compare with the work's own name. That changes who gets a session, and there was no time left to attack it, so it was not tried. `TestAConnectionWithTheTransactionsContextKeepsItsVariablesInAFullPool` is marked as a known bug.

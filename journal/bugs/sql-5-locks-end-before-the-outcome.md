@@ -1,6 +1,6 @@
 # sql-5. Joined calls lost their locks before the outcome
 
-**Partly open.**
+**Closed, with a stated limit.** What is left is the server's own behaviour under any XA client, as `TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem` shows. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
 
 **How it showed.** A handler that was right in a database of its own sold one slot twice. It used `pg_advisory_lock`, `GET_LOCK` or `LOCK IN SHARE MODE`, or its role asked for SERIALIZABLE. MariaDB also lost a `FOR UPDATE` in a restart.
 
@@ -20,7 +20,7 @@
 
 **Tried.** Turning a session's advisory lock into one for the transaction would hold it until the outcome. But all the calls of one transaction share a session, so it would not keep two of them apart.
 
-**Still open.** After MariaDB restarts or fails over, another program can take a row that was locked and not written. That lock is in no log, the server lists no locks that nobody waits for, and the other program may connect before the store does. The subtest "another program" shows it.
+**What that left open.** After MariaDB restarts or fails over, another program can take a row that was locked and not written. That lock is in no log, the server lists no locks that nobody waits for, and the other program may connect before the store does. The subtest "another program" shows it.
 
 So nothing that the store does can close it: between the restart and the store's first connection, no code of ours is running. It cannot write such rows beforehand either, since it cannot learn which they are, and a write that changes nothing leaves no undo record.
 
