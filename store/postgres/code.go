@@ -130,6 +130,14 @@ func (s *Store) readCode() (*code, error) {
 	if err := s.outcomes.SendBatch(ctx, &b).Close(); err != nil {
 		return nil, err
 	}
+	// The server does not list a setting that only a superuser may read, so one of an extension's looks like a custom one.
+	c.watched = slices.DeleteFunc(c.watched, func(name string) bool {
+		if c.settable[name] {
+			return false
+		}
+		_, err := s.outcomes.Exec(ctx, `SELECT pg_catalog.current_setting($1, true)`, name)
+		return sqlState(err) == noPrivilege
+	})
 	c.reachesSetter, c.reachesBuilder = reaches(setters, maps.Clone(texts)), reaches(builders, texts)
 	s.codes.latest.Store(c)
 	return c, nil

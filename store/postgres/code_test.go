@@ -17,6 +17,7 @@ import (
 
 // The function sets app.tenant for the session under a name that no text shows. The next statement needs that.
 func TestCodeThatIsNewerThanTheWorkLosesNoSetting(t *testing.T) {
+	t.Parallel()
 	const inC = `CREATE OR REPLACE FUNCTION configure(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'`
 	lose := func(t *testing.T, create string, beforeVote ...string) {
 		outside, cluster := dialect.Private(t), keelwrighttest.New(t)
@@ -48,6 +49,7 @@ func TestCodeThatIsNewerThanTheWorkLosesNoSetting(t *testing.T) {
 
 // What the store does between the application's transactions depends on the code that it has read. Here no routine changes.
 func TestWorkDoesNotCommitWithoutTheCareThatNewCodeNeeds(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		migration  string
 		statements []string
@@ -150,6 +152,7 @@ func TestWorkCommitsBesideEndlessTemporaryFunctionsAndTables(t *testing.T) {
 
 // The session drops all of its caches, which hides whether a routine has come and gone.
 func TestABurstOfChangesHidesNoRoutineThatComesAndGoes(t *testing.T) {
+	t.Parallel()
 	const burst = `DO $$ BEGIN FOR i IN 1..150 LOOP EXECUTE format('CREATE TEMP TABLE t%s (k text PRIMARY KEY)', i); END LOOP; END $$`
 	run := func(t *testing.T, before string, work func(ctx context.Context, db *sql.DB, migrate func(...string)) error) {
 		outside, cluster := dialect.Private(t), keelwrighttest.New(t)

@@ -105,6 +105,7 @@ func TestADeferredTriggerRunsWithTheHandlersRole(t *testing.T) {
 
 // However its part is sent, and whatever else is done at its service, a handler's check of one tenant's rows must see them.
 func TestAHandlersDeferredTriggerHasItsSettingsInWork(t *testing.T) {
+	t.Parallel()
 	for _, timing := range []string{"INITIALLY DEFERRED", "DEFERRABLE INITIALLY IMMEDIATE"} {
 		t.Run(timing, func(t *testing.T) {
 			db, cluster := dialect.Private(t), keelwrighttest.New(t)

@@ -18,6 +18,7 @@ const change = `INSERT INTO counts VALUES ('stray', 1)`
 
 // Each handler makes a change and then runs its calls, ignoring their errors, as a careless one would.
 func TestAHandlerCannotKeepAChangeByEndingItsTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	for _, calls := range [][]string{
 		{"COMMIT"},
 		{"BEGIN", change, "COMMIT"},

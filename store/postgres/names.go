@@ -12,7 +12,7 @@ import (
 // The server cannot list custom settings such as app.tenant, so text is the only source of their names. To find a name that
 // is none costs nothing. Any other way of making a local setting than those that are known here counts as building its name.
 const (
-	comment     = `(?:\s|--[^\n\r]*|/\*.*?\*/)`
+	comment     = `(?:\s|--[^\n\r]*[\n\r]|/\*(?:[^*]|\*+[^*/])*\*+/)`
 	word        = `[a-z_][\w$]*`
 	settingName = word + `(?:\.` + word + `)*`
 	placeholder = `\$\d+|\?|%s|%\(\w+\)s` // as the drivers of the four languages write them
@@ -22,8 +22,8 @@ var (
 	// The groups are the function, and then the name or the placeholder if that is all of the first argument.
 	settingCall = regexp.MustCompile(`(?s)\b(set_config|current_setting)` + comment + `*\((?:` + comment + `*(?:e?'+(` + settingName + `)'+|(` + placeholder + `))` +
 		`(?:::\w+)?` + comment + `*[,)])?`)
-	// The group is the name, if it is complete.
-	setLocal = regexp.MustCompile(`(?s)\bset` + comment + `+local\b(?:` + comment + `+(` + settingName + `)(?:` + comment + `*=|` + comment + `+[\w'%$]))?`)
+	// The group is the name, if it is complete. Some of what may follow it is for prose, as in a routine's comments.
+	setLocal = regexp.MustCompile(`(?s)\bset` + comment + `+local\b(?:` + comment + `+(` + settingName + `)(?:` + comment + `*[=,:;()]|` + comment + `+[\w'%$]|\s*\*/|\.[\n\r]))?`)
 
 	otherUse   = regexp.MustCompile(`(?s)\b(?:set|session|show)` + comment + `+(` + word + `\.` + settingName + `)`)
 	quotedName = regexp.MustCompile(`'(` + word + `\.` + settingName + `)'`)

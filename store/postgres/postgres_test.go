@@ -58,11 +58,13 @@ func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
 }
 
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
+	dialect := dialect.Apart(t)
 	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)
 }
 
 // A dump has the store's identity, but other object ids. A part that was named after the old ones would be lost with its process.
 func TestAStoreWhoseTablesWereLoadedAgainLeavesNoPartBehind(t *testing.T) {
+	t.Parallel()
 	const reload = `CREATE TABLE dump (LIKE keelwright_fence INCLUDING ALL); INSERT INTO dump TABLE keelwright_fence;
 		%s; ALTER TABLE dump RENAME TO keelwright_fence`
 	const drop, keep = `DROP TABLE keelwright_fence`, `ALTER TABLE keelwright_fence RENAME TO old`

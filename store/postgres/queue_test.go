@@ -177,6 +177,7 @@ func TestQueuedStatementsMayBeManyAndTheirTablesMayChange(t *testing.T) {
 
 // Queued statements run after the handler has returned. The acceptors may forget the outcome of a part that the floor passes meanwhile.
 func TestSlowQueuedStatementsHoldNothingThatTheFloorHasPassed(t *testing.T) {
+	dialect := dialect.Apart(t)
 	db, ctx := dialect.Database(t), t.Context()
 	store := open(t, db.DSN, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
 		return errors.Join(queueCount(ctx, tx, req),

@@ -45,9 +45,12 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.S
 	if s.note(statement, args); err != nil || s.checked == code.version {
 		return "", err
 	}
-	var pools watched // its resets end with the statement, and that of session_authorization would hide a role
-	pools.addUnread(slices.Concat([]string{"role", readOnlyDefault}, code.watched, code.unseen(code.watched, slices.Clone(s.seen))))
-	changed, err := ask(ctx, `SELECT name`+pools.putBack())
+	// The server lists its own settings, with those of any extension that this session has loaded. The resets end with the statement.
+	var unlisted watched
+	custom := slices.DeleteFunc(slices.Concat(code.watched, code.unseen(code.watched, slices.Clone(s.seen))), func(name string) bool { return code.settable[name] })
+	unlisted.addUnread(slices.Concat([]string{"role", "session_authorization"}, custom))
+	changed, err := ask(ctx, `SELECT name FROM pg_catalog.pg_settings WHERE setting <> reset_val AND source = 'session' AND `+changesMeaning+`
+		UNION ALL SELECT name`+unlisted.putBack())
 	if s.checked = ""; err != nil {
 		return "", err
 	} else if len(changed) > 0 {

@@ -148,6 +148,7 @@ func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
 // A handler guards "count, then insert" with an advisory lock, which is right in a database of its own. In a
 // joined call the lock for the session ends before the insert can be seen.
 func TestAJoinedCallKeepsAnAdvisoryLockUntilTheOutcome(t *testing.T) {
+	dialect := dialect.Apart(t)
 	for _, lock := range []string{"pg_advisory_xact_lock", "pg_advisory_lock", "lock_vessel", "lock_by_rule", "count(*) FROM locking WHERE 1 = "} { // the first is a control
 		t.Run(lock, func(t *testing.T) {
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)

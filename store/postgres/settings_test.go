@@ -51,6 +51,7 @@ func wantSettingObeyedOrRefused(t *testing.T, outside *sqltest.Database, client 
 
 // To put a setting back would undo one that was for the session. sqlc begins each statement with a comment.
 func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
+	dialect := dialect.Apart(t)
 	for name, statement := range map[string]string{
 		"control":           "SET search_path = %s",
 		"comment":           "-- name: UseTenant :exec\nSET search_path = %s",
@@ -116,6 +117,7 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 
 // The SQL that makes the setting is in a table, where only the server sees it. It runs in the transaction, or before it.
 func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
+	dialect := dialect.Apart(t)
 	for _, c := range []struct{ name, set, value string }{
 		{"control", `SET LOCAL app.control = 7`, `7`},
 		{"built in", `SET TIME ZONE 7`, `extract(timezone_hour FROM now())`},
@@ -180,11 +182,10 @@ func TestAnExtensionsSettingIsObeyedOrRefused(t *testing.T) {
 			user := "user_" + outside.Name()
 			outside.Do(`CREATE EXTENSION pg_trgm`, `CREATE ROLE `+user+` LOGIN`, `GRANT ALL ON SCHEMA `+outside.Name()+` TO `+user)
 			defer outside.Do(`DROP EXTENSION pg_trgm`) // the other tests share its catalog
-			conn, err := serve(t, cluster, outside.DSN+"&user="+user).Conn(t.Context())
-			sqltest.Check(t, err)
-			defer conn.Close()
+			conn := serve(t, cluster, outside.DSN+"&user="+user)
+			conn.SetMaxOpenConns(1) // so that the pool is one session
 			var matches bool
-			_, err = cluster.Client().Run(t.Context(), func(ctx context.Context) (err error) {
+			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) (err error) {
 				if ctx, ok := map[string]context.Context{"inside": ctx, "before": keelwright.Outside(t.Context())}[when]; ok {
 					_, err = conn.ExecContext(ctx, `SELECT set_limit(0.9)`)
 				}
@@ -199,7 +200,7 @@ func TestAnExtensionsSettingIsObeyedOrRefused(t *testing.T) {
 
 func TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE FUNCTION enter_locally(tenant text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+	outside.Do(`CREATE FUNCTION enter_locally(tenant text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN /* set local values */ -- We set local state.
 		UPDATE counts SET n = 1; PERFORM set_config('app.tenant', tenant, true); END $$`)
 	db := serve(t, cluster, outside.DSN)
 	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) (all error) {

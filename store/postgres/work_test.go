@@ -27,6 +27,7 @@ func serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
 }
 
 func TestNoLockTimeoutIsSwallowed(t *testing.T) {
+	dialect := dialect.Apart(t)
 	dialect.NoLockTimeoutIsSwallowed(t, postgres.OpenDB, func(dsn string) keelwright.WorkStore {
 		store, err := postgres.Open(t.Context(), dsn, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
 			_, err := tx.Exec(ctx, string(req.Payload))
@@ -99,6 +100,7 @@ func TestAnApplicationsOwnLockTimeoutStays(t *testing.T) {
 }
 
 func TestATruncateIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE FUNCTION wipe() RETURNS void LANGUAGE plpgsql AS 'BEGIN TRUNCATE counts; EXCEPTION WHEN OTHERS THEN END'`)
 	db := serve(t, cluster, outside.DSN)
@@ -115,6 +117,7 @@ func TestATruncateIsNotDroppedBesideAnotherTransaction(t *testing.T) {
 }
 
 func TestAWriteInNewCodeIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	writeBeside := func(t *testing.T, beforeVote ...string) {
 		outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 		outside.Do(`INSERT INTO counts VALUES ('k', 0)`)
@@ -162,6 +165,7 @@ func TestAWriteIsNotDroppedThroughAViewThatComesAndGoes(t *testing.T) {
 
 // The server would refuse the write, and the function would catch that.
 func TestAWriteIsNotDroppedBesideAReadOnlyTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE FUNCTION add_quietly() RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO counts VALUES ('k', 1); EXCEPTION WHEN OTHERS THEN END $$`)
 	db := serve(t, cluster, outside.DSN)
@@ -196,8 +200,22 @@ func TestBeginIsRefusedAnywhereInAStatement(t *testing.T) {
 	}
 }
 
+// The session is read-only outside the work's transaction, but SQL can change that.
+func TestNoStatementRunsAfterOneThatEndsTheWork(t *testing.T) {
+	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	db, client := serve(t, cluster, outside.DSN), cluster.Client()
+	sqltest.Check(t, joinStatements(t, client, db, `CREATE FUNCTION one() RETURNS int BEGIN ATOMIC SELECT 1; END`)) // the control
+	for _, end := range []string{`ROLLBACK`, `SELECT 1; ABORT`} {
+		if err := joinStatements(t, client, db, end+`; SELECT set_config('default_transaction' || '_read_only', 'off', false); END; `+change); err == nil {
+			t.Errorf("after %s, the work committed", end)
+		}
+		outside.WantTotal(0)
+	}
+}
+
 // Where only reads are allowed, the server also refuses to lock a row.
 func TestALockingReadDoesNotFailUnseenBesideAnotherTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`INSERT INTO counts VALUES ('k', 7)`)
 	for _, lock := range []string{"", "FOR UPDATE", "FOR KEY SHARE"} { // the first is a control
@@ -222,6 +240,7 @@ func TestALockingReadDoesNotFailUnseenBesideAnotherTransaction(t *testing.T) {
 
 // A write may be in a view, or in a parameter's default.
 func TestAWriteThatNoRoutineSpellsOutDoesNotFailUnseenBesideAnotherTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`INSERT INTO counts VALUES ('k', 7)`, `CREATE SEQUENCE tickets`,
 		`CREATE VIEW plain AS SELECT n FROM counts`, `CREATE VIEW locked AS SELECT n FROM counts FOR UPDATE`,
@@ -250,6 +269,7 @@ func TestAWriteThatNoRoutineSpellsOutDoesNotFailUnseenBesideAnotherTransaction(t
 
 // The server lets these through where only reads are allowed.
 func TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE FUNCTION ring() RETURNS void LANGUAGE plpgsql AS 'BEGIN NOTIFY bell; END'`, `CREATE VIEW blank AS SELECT lo_create(0)`,
 		`CREATE VIEW announced AS SELECT pg_logical_emit_message(true, 'outbox', 'paid')::text`)
@@ -274,6 +294,7 @@ func TestALargeObjectOrANotificationIsNotDroppedBesideAnotherTransaction(t *test
 
 // The end of a query that ran beside a transaction would release its lock, which is to be held until the outcome.
 func TestAnAdvisoryLockIsNotDroppedBesideAnotherTransaction(t *testing.T) {
+	dialect := dialect.Apart(t)
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE FUNCTION lock_seat() RETURNS bool LANGUAGE sql AS 'SELECT pg_try_advisory_xact_lock(2201)'`,
 		`CREATE VIEW seat AS SELECT pg_advisory_xact_lock_shared(2201)::text`)
@@ -441,6 +462,7 @@ func swallowLately(t *testing.T, beforeVote ...string) {
 }
 
 func TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows(t *testing.T) {
+	dialect := dialect.Apart(t)
 	const quietly = `LANGUAGE plpgsql AS 'BEGIN UPDATE counts SET n = n + 1; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN true; END'`
 	const add, inTrigger = `CREATE FUNCTION add(int) RETURNS bool ` + quietly,
 		`CREATE FUNCTION counted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM add(1); RETURN NULL; END'`
@@ -510,6 +532,7 @@ func TestNoLockTimeoutIsSwallowedByCodeThatNoStatementShows(t *testing.T) {
 }
 
 func TestWorkWaitsForAConnectionThatIsSlowToOpen(t *testing.T) {
+	dialect := dialect.Apart(t)
 	store := open(t, dialect.Database(t).DSN+"&post_auth_delay=1", postgres.NoHandler)
 	work, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{First: true})
 	sqltest.Check(t, err)

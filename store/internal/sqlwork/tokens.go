@@ -50,6 +50,24 @@ func (s Syntax) Scan(sql string) (tokens Tokens) {
 	return tokens
 }
 
+// Beginnings returns the first few tokens of each statement in some SQL. It reads no further than it must.
+func (s Syntax) Beginnings(sql string) (all []Tokens) {
+	const few = 3
+	var first Tokens
+	lastSemicolon, at := strings.LastIndexByte(strings.TrimRight(sql, "; \t\r\n"), ';'), 0
+	for piece, skipped := range s.cut(sql) {
+		switch at += len(piece); {
+		case piece == ";":
+			all, first = append(all, first), nil
+		case !skipped && len(first) < few:
+			first = append(first, strings.ToLower(s.unquote(piece)))
+		case len(first) == few && at > lastSemicolon:
+			return append(all, first)
+		}
+	}
+	return append(all, first)
+}
+
 func (s Syntax) unquote(piece string) string {
 	switch last := piece[len(piece)-1:]; {
 	case len(piece) == 1:

@@ -51,8 +51,9 @@ func FuzzDataNeitherHidesNorMakesAStatement(f *testing.F) {
 		} {
 			for _, value := range values {
 				tokens := syntax.Scan(`SELECT ` + value + `; BEGIN`)
-				if len(tokens) != 4 || tokens[1] == ";" || !tokens.Has(";", "begin") {
-					t.Errorf("with %q, the tokens are %q", value, tokens)
+				statements := syntax.Beginnings(`SELECT 1, ` + value + `; BEGIN`)
+				if len(tokens) != 4 || len(statements) != 2 || statements[1].At(0) != "begin" || tokens[1] == ";" || !tokens.Has(";", "begin") {
+					t.Errorf("with %q, the tokens are %q, and the statements begin %q", value, tokens, statements)
 				}
 			}
 		}
