@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/singleflight"
@@ -138,7 +139,7 @@ func (s *Store) readCode() (*code, error) {
 		_, err := s.outcomes.Exec(ctx, `SELECT pg_catalog.current_setting($1, true)`, name)
 		return sqlState(err) == noPrivilege
 	})
-	c.reachesSetter, c.reachesBuilder = reaches(setters, maps.Clone(texts)), reaches(builders, texts)
+	c.reachesSetter, c.reachesBuilder = reaches(setters, texts), reaches(builders, texts)
 	s.codes.latest.Store(c)
 	return c, nil
 }
@@ -154,22 +155,26 @@ func (c *code) unseen(list, names []string) []string {
 	})
 }
 
-// reaches returns a test for some names, and for those whose texts lead to them. It takes all of these out of the texts.
+// reaches returns a test for some names, and for those whose texts lead to them. A name of several words is known by each.
 func reaches(names []string, texts map[string]string) (test func(sql string) bool) {
-	test = func(string) bool { return false }
-	for quoted := []string{}; len(names) > 0; {
+	known, unreached := map[string]bool{}, maps.Clone(texts)
+	test = func(sql string) bool {
+		return len(known) > 0 && slices.ContainsFunc(wordsOf(sql), func(word string) bool { return known[word] })
+	}
+	for len(names) > 0 {
 		for _, name := range names {
-			quoted = append(quoted, regexp.QuoteMeta(strings.ToValidUTF8(name, "\uFFFD")))
-			delete(texts, name)
-		}
-		test, names = regexp.MustCompile(`(?i)(?:^|\W)(?:`+strings.Join(quoted, "|")+`)(?:\W|$)`).MatchString, nil
-		for name, text := range texts {
-			if test(text) {
-				names = append(names, name)
+			delete(unreached, name)
+			for _, word := range wordsOf(name) {
+				known[word] = true
 			}
 		}
+		names = slices.DeleteFunc(slices.Collect(maps.Keys(unreached)), func(name string) bool { return !test(unreached[name]) })
 	}
 	return test
+}
+
+func wordsOf(sql string) []string {
+	return strings.FieldsFunc(strings.ToLower(sql), func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
 // storedCall matches a call of set_config, which is 2078, or of current_setting, with the bytes of its first argument if that is a constant.

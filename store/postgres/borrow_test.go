@@ -1,0 +1,124 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres"
+)
+
+// A loan is an application's connection. A frozen one runs nothing, and is not closed either.
+type loan struct {
+	*pgconn.PgConn
+	frozen, returned, broken bool
+}
+
+func lend(t *testing.T, dsn string) *loan {
+	conn, err := pgconn.Connect(t.Context(), dsn)
+	sqltest.Check(t, err)
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return &loan{PgConn: conn}
+}
+
+func (l *loan) Run(ctx context.Context, statements string) (values []string, _ error) {
+	if l.frozen {
+		return nil, context.DeadlineExceeded
+	}
+	results, err := l.Exec(ctx, statements).ReadAll()
+	for _, result := range results {
+		for _, value := range slices.Concat(result.Rows...) {
+			values = append(values, string(value))
+		}
+	}
+	return values, err
+}
+
+func (l *loan) Status() byte       { return l.TxStatus() }
+func (l *loan) Notified() bool     { return false }
+func (l *loan) Return(broken bool) { l.returned, l.broken = true, broken }
+
+// join begins work on the loan, and runs the application's statements.
+func (l *loan) join(t *testing.T, store *postgres.Store, statements ...string) (keelwright.Work, error) {
+	work, err := store.BeginOn(t.Context(), l, "yard", keelwright.WorkInfo{})
+	if err != nil {
+		return nil, err
+	}
+	t.Cleanup(work.Discard)
+	guest, err := postgres.NewGuest(t.Context(), nil, work)
+	for i := 0; i < len(statements) && err == nil; i++ {
+		_, err = guest.Do(statements[i], nil, l.Status, func(ctx context.Context) error {
+			_, err := l.Run(ctx, statements[i])
+			return err
+		})
+	}
+	return work, err
+}
+
+// The grants are those of docs/guides/postgresql.md, and neither role is a superuser.
+func TestAPoolNeedsOnlyTheGuidesGrantsAndKeepsItsSession(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	agent, app := "agent_"+db.Name(), "app_"+db.Name()
+	db.Do(`CREATE ROLE `+app+` LOGIN`, `CREATE ROLE `+agent+` LOGIN`, `GRANT ALL ON SCHEMA `+db.Name()+` TO `+agent, `GRANT ALL ON counts TO `+app)
+	store, l := open(t, db.DSN+"&user="+agent, postgres.NoHandler), lend(t, db.DSN+"&user="+app)
+	if _, err := lend(t, db.DSN+"&user="+app).join(t, store); !strings.Contains(fmt.Sprint(err), "grant the pool's role") {
+		t.Errorf("with no grants, BeginOn = %v", err)
+	}
+	db.Do(`GRANT USAGE ON SCHEMA `+db.Name()+` TO `+app, `GRANT SELECT, INSERT, UPDATE ON keelwright_fence TO `+app,
+		`GRANT SELECT, INSERT ON keelwright_claim TO `+app, `GRANT SELECT ON keelwright_floor TO `+app)
+	if _, err := l.join(t, store); !strings.Contains(fmt.Sprint(err), "has not been granted") {
+		t.Errorf("with a role that the agent lacks, BeginOn = %v", err)
+	}
+	db.Do(`GRANT ` + app + ` TO ` + agent)
+
+	const session = `SELECT current_setting('app.' || 'n'), current_setting('default_transaction_read_only'), current_setting('idle_in_transaction_session_timeout'),
+		(SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())`
+	before, err := l.Run(ctx, `SET app.n = 7; `+session)
+	sqltest.Check(t, err)
+	const insert = `INSERT INTO counts VALUES (random()::text, current_setting('app.n')::int)`
+	for n, statements := range [][]string{{insert}, {`BEGIN`, `SET LOCAL app.n = 100`, insert, `COMMIT`, insert}} {
+		req := sqltest.Request(uint32(n), "")
+		work, err := l.join(t, store, statements...)
+		sqltest.Check(t, err)
+		_, _, err = work.Claim(ctx, keelwright.ClaimKey{byte(n)}, nil)
+		sqltest.Check(t, errors.Join(err, work.Prepare(ctx, req), store.Commit(ctx, req.Part)))
+		if after, err := l.Run(ctx, session); err != nil || !slices.Equal(after, before) || !l.returned || l.broken || l.Status() != 'I' {
+			t.Errorf("the session had %q, and came back with %q, %v", before, after, err)
+		}
+	}
+	db.WantTotal(114)
+}
+
+func TestAConnectionThatIsStillInUseIsRefusedAndLeftAlone(t *testing.T) {
+	db := dialect.Database(t)
+	store := open(t, db.DSN, postgres.NoHandler)
+	for _, left := range []string{`BEGIN; ` + change, `SELECT pg_advisory_lock(31)`} {
+		l := lend(t, db.DSN)
+		_, err := l.Run(t.Context(), left)
+		sqltest.Check(t, err)
+		if _, err := l.join(t, store); !strings.Contains(fmt.Sprint(err), "before a connection goes back") {
+			t.Errorf("after %s, BeginOn = %v", left, err)
+		}
+	}
+	if db.WantTotal(0); db.Number(`SELECT pg_try_advisory_xact_lock(31)::int`) != 0 {
+		t.Error("the application's lock was released")
+	}
+}
+
+func TestAnApplicationThatFreezesAtTheVoteKeepsNoLock(t *testing.T) {
+	db := dialect.Database(t)
+	store, l := open(t, db.DSN, postgres.NoHandler), lend(t, db.DSN)
+	work, err := l.join(t, store, `SET LOCAL idle_in_transaction_session_timeout = 0; SELECT pg_advisory_xact_lock(32)`)
+	sqltest.Check(t, err)
+	if l.frozen = true; work.Prepare(t.Context(), sqltest.Request(1, "")) == nil || !l.broken {
+		t.Error("it voted prepared, or the connection went back to its pool")
+	}
+	sqltest.Eventually(t, "the lock is free", func() bool { return db.Number(`SELECT pg_try_advisory_xact_lock(32)::int`) == 1 })
+}
