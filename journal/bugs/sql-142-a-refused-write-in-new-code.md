@@ -1,6 +1,6 @@
 # sql-142. In PostgreSQL, new code can swallow the refusal of a write beside a transaction
 
-**Partly open.**
+**Fixed.** A query beside a transaction may now write. The server then shows that, and the query is undone and waits its turn; see [the journal](../real-session.md). `TestAWriteIsNotDroppedThroughAViewThatComesAndGoes` and `TestAWriteIsNotDroppedBesideAReadOnlyTransaction` pass. The rest of this file is how it stood at `28b0bb78`.
 
 **How it showed.** In a search for [sql-119](sql-119-new-code-swallows-a-time-out.md)'s siblings. A `SELECT` ran beside an open database transaction, where only reads are allowed. It called a function that was newer than the work, which caught the refusal of its write. The rest committed.
 

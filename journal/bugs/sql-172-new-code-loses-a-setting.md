@@ -1,6 +1,6 @@
 # sql-172. In PostgreSQL, code that is newer than the work can lose a setting
 
-**Partly open.**
+**Fixed.** The store no longer resets a setting that it cannot name; see [the journal](../real-session.md). Its tests pass. The rest of this file is how it stood at `28b0bb78`.
 
 **How it showed.** In an attack on [sql-10](sql-10-a-session-setting-slips-in.md)'s fix. A migration made a function, in C or in SQL, after the work had begun. A joined statement called it to set `app.tenant` for the session, under a name that no text showed.
 The store undid the setting, and a row was committed with no tenant.

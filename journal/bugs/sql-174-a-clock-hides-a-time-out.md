@@ -1,6 +1,6 @@
 # sql-174. In PostgreSQL, a clock that goes back can hide a swallowed time-out
 
-**Partly open.**
+**Fixed.** An overdue batch has its session ended, and there is no timer to catch; see [the journal](../real-session.md#a-batchs-time-limit-sql-174). Its tests pass. The rest of this file is how it stood at `28b0bb78`.
 
 **How it showed.** In an attack on [sql-141](sql-141-a-reservations-code-came-and-went.md)'s fix. A trigger in the reservation store caught the time-out, the server's clock went back, and the part committed without the trigger's write. That breaks O9.
 

@@ -1,6 +1,6 @@
 # sql-363. In PostgreSQL, a joined call's immediate trigger was put off with a deferred one of its name
 
-**Partly open.**
+**Fixed.** The store names only the triggers of tables that the work has written, and defers them again with `ALL` if that is exact. Otherwise it leaves them to the vote, and refuses a further database transaction with advice to rename; see [the journal](../real-session.md). Its tests pass. The rest of this file is how it stood at `28b0bb78`.
 
 **How it showed.** Found from a lead of the tester of the Go client. Two tables had constraint triggers of one name. One was `INITIALLY DEFERRED`, and the other only `DEFERRABLE`.
 From the work's second database transaction on, both ran at its end. So a statement missed a row that the immediate one should have added, and its result committed.

@@ -1,6 +1,6 @@
 # sql-364. In PostgreSQL, a deferred trigger that another sets off runs too early
 
-**Open.**
+**Fixed.** `PREPARE TRANSACTION` runs the last transaction's deferred triggers, a cascade in an earlier one is refused, and so is a reservation that reaches one; see [the journal](../real-session.md#deferred-triggers-at-the-vote-sql-364). `TestADeferredTriggerWaitsForTheOneThatSetItOff` and `TestNoDeferredTriggerRunsBeforeItsTime` pass. The rest of this file is how it stood at `28b0bb78`.
 
 **How it showed.** Found from a lead of the tester of the Go client. An order's deferred trigger added a line, and then spent a budget. The line's deferred trigger checked the budget.
 Alone, the check runs last and refuses the order. Joined, it ran as the line was added, and the order committed.

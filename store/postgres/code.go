@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-// codeLife is how long a reading of the catalog is used. No part reads the catalog itself, since that can take longer than all the rest of it.
+// codeLife is how long a reading of the catalog is used. To read it for each part could take longer than all the rest of that.
 const codeLife = time.Second
 
 // code is what the store knows of a database's routines, views, policies and triggers. It only ever makes the store take more
@@ -40,7 +40,9 @@ const (
 		UNION ALL SELECT xmin FROM pg_catalog.pg_rewrite WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_policy
 		UNION ALL SELECT xmin FROM pg_catalog.pg_attrdef UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE NOT tgisinternal) AS code`
 
-	isDeferring = `EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND tgname <> 'keelwright_guard')`
+	// Only pg_depend has an index that finds the constraint triggers.
+	isDeferring = `EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 'pg_catalog.pg_trigger'::regclass AND classid = 'pg_catalog.pg_constraint'::regclass
+		AND (SELECT tgdeferrable AND tgname <> 'keelwright_guard' FROM pg_catalog.pg_trigger WHERE oid = refobjid))`
 
 	// changesMeaning picks the rows of pg_settings that change what a statement does.
 	changesMeaning = `name !~ 'timeout$|^client_min_messages$|^transaction_|^plpgsql[.]'
@@ -91,8 +93,10 @@ func (s *Store) code(ctx context.Context) (*code, error) {
 func (s *Store) readCode() (*code, error) {
 	ctx, cancel := s.watch.Bound(context.Background())
 	defer cancel()
+	conn, release := s.spare(ctx)
+	defer release()
 	c := &code{read: time.Now(), settable: map[string]bool{"role": true, "session_authorization": true}}
-	if err := s.outcomes.QueryRow(ctx, codeVersion).Scan(&c.version); err != nil {
+	if err := conn.QueryRow(ctx, codeVersion).Scan(&c.version); err != nil {
 		return nil, err
 	}
 	if known := s.codes.latest.Load(); known != nil && known.version == c.version {
@@ -128,16 +132,12 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + text
 		return nil
 	})
-	if err := s.outcomes.SendBatch(ctx, &b).Close(); err != nil {
+	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
 		return nil, err
 	}
 	// The server does not list a setting that only a superuser may read, so one of an extension's looks like a custom one.
 	c.watched = slices.DeleteFunc(c.watched, func(name string) bool {
-		if c.settable[name] {
-			return false
-		}
-		_, err := s.outcomes.Exec(ctx, `SELECT pg_catalog.current_setting($1, true)`, name)
-		return sqlState(err) == noPrivilege
+		return !c.settable[name] && sqlState(conn.QueryRow(ctx, `SELECT pg_catalog.current_setting($1, true)`, name).Scan(nil)) == noPrivilege
 	})
 	c.reachesSetter, c.reachesBuilder = reaches(setters, texts), reaches(builders, texts)
 	s.codes.latest.Store(c)

@@ -48,6 +48,7 @@ func joinTwoStatements(ctx context.Context, via execer, key string) error {
 var ways = []struct {
 	name    string
 	limit   sqltest.Cost
+	probes  int64 // of the catalog's indexes, after the prepare
 	payload string
 	run     func(ctx context.Context, db *sql.DB, key string) error
 }{
@@ -67,6 +68,18 @@ var ways = []struct {
 	}},
 	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 34, RoundTrips: 10, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
+	}},
+	{name: "joined as two transactions, each with a tenant", probes: 2, limit: sqltest.Cost{Statements: 45, RoundTrips: 15, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
+		for _, statement := range []string{insertCount, updateCount} {
+			tx, err := db.BeginTx(ctx, nil)
+			if err != nil {
+				return err
+			}
+			_, tenantErr := tx.Exec(`SET LOCAL app.tenant = 'acme'`)
+			_, err = tx.Exec(statement, key)
+			all = errors.Join(all, tenantErr, err, tx.Commit())
+		}
+		return all
 	}},
 }
 
@@ -98,7 +111,7 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 			}).Within(t, way.limit)
 
 			// The store reads four of these twice a second, and each new session reads a few. One scan for each part would be too many.
-			scans = outside.Number(catalogScans) - scans - int64(8*time.Since(began).Seconds())
+			scans = outside.Number(catalogScans) - scans - way.probes*parts - int64(8*time.Since(began).Seconds())
 			if t.Logf("%d parts scanned the catalog %d times", parts, scans); scans >= parts {
 				t.Errorf("%d parts scanned the catalog %d times", parts, scans)
 			}

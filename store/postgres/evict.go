@@ -47,21 +47,31 @@ func (s *Store) endSoon(victim session) {
 	}()
 }
 
-// endWait is how long end waits for a pooled connection. All of those may be waiting for the disk or a standby.
+// endWait is how long spare waits for a pooled connection.
 const endWait = 50 * time.Millisecond
 
-func (s *Store) end(ctx context.Context, victim session) (gone bool, err error) {
-	query := s.outcomes.QueryRow
+// A querier is a pool or a connection.
+type querier interface {
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+	SendBatch(context.Context, *pgx.Batch) pgx.BatchResults
+}
+
+// spare is for a statement that must not wait behind outcomes, all of whose connections may be waiting for the disk or a standby.
+func (s *Store) spare(ctx context.Context) (_ querier, release func()) {
 	waiting, cancel := context.WithTimeout(ctx, endWait)
 	defer cancel()
 	if pooled, err := s.outcomes.Acquire(waiting); err == nil {
-		defer pooled.Release()
-		query = pooled.QueryRow
-	} else if own, err := pgx.ConnectConfig(ctx, s.plain); err == nil { // the server may have no room for one
-		defer own.Close(ctx)
-		query = own.QueryRow
+		return pooled, pooled.Release
+	} else if own, err := pgx.ConnectConfig(ctx, s.outcomes.Config().ConnConfig); err == nil { // the server may have no room for one
+		return own, func() { _ = own.Close(ctx) }
 	}
-	err = query(ctx, `SELECT count(pg_terminate_backend(pid)) = 0
+	return s.outcomes, func() {}
+}
+
+func (s *Store) end(ctx context.Context, victim session) (gone bool, err error) {
+	conn, release := s.spare(ctx)
+	defer release()
+	err = conn.QueryRow(ctx, `SELECT count(pg_terminate_backend(pid)) = 0
 		FROM `+sessions+` WHERE pid = $1 AND (backend_xid::text::bigint = $2 OR backend_start = $3)`,
 		victim.pid, victim.xid, victim.started).Scan(&gone)
 	return gone, err

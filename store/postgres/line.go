@@ -31,8 +31,11 @@ type line interface {
 }
 
 // resetSession keeps what one part has done to a session of the store's from reaching the next.
-const resetSession = `RESET ALL; RESET SESSION AUTHORIZATION; RESET ROLE;
-	SELECT pg_advisory_unlock_all(), current_setting('synchronous_standby_names'), current_setting('fsync')`
+const (
+	resetSession  = resetSettings + "; " + finishReset
+	resetSettings = `RESET ALL; RESET SESSION AUTHORIZATION; RESET ROLE`
+	finishReset   = `SELECT pg_advisory_unlock_all(), current_setting('synchronous_standby_names'), current_setting('fsync')`
+)
 
 // A direct connection is one that only the store is using.
 type direct struct{ *pgx.Conn }
