@@ -54,7 +54,7 @@ A mark rises once a second, so a store that lacks less than that has them all.
 | Confirm every part a second later | One more call of the store | 30,000 calls a second in the main job. Not built. |
 | Ask the store about its latest commits | Nothing | Chosen. |
 
-**A process that starts** is shown the last 128 commits that each acceptor has accepted for its services. The acceptor copies the id when it
+**A process that starts** is shown the last 128 commits that each acceptor has accepted in ballot 0 for its services. The acceptor copies the id when it
 accepts, and rebuilds the list from the same records of its log. An accepted commit may have aborted after all. So a part that the store
 lacks is adopted, and it is the store's `Commit` that finds it lost. A process also asks when a replica dies, and asks an acceptor that was away when it returns.
 
@@ -100,6 +100,8 @@ refusal is instead where the loss is: at a promoted standby that lacks something
   seed 3000100034 the store was turned away 760 times. 28b0bb78 had the same fault, and hid it by serving a restored store anyway.
 - **A mark took the generation of the binding** at the time of each post. The session of a process that had just been killed would have brought its mark into the new generation, and
   spent the word. It now has the generation in which its writer was accepted.
+- **Commits of every ballot were listed.** In the audit's `restored-store`, lookups had the lost commits accepted again after the operator's word, and the service's next plain restart
+  was refused. The simulator had allowed that, by an excuse written for it. Only ballot 0 counts now.
 - **A new tag for the log's record of commits** would have made an acceptor that goes back to 28b0bb78 take its log for damaged. The record is an existing message, which that release passes over.
 
 ## What no design can do
@@ -119,5 +121,6 @@ These lose nothing more than the store has already lost, but can leave the loss 
 - It is missed if the only lost commit is saved after the store has been admitted, by a coordinator that was paused with the vote in hand. It is also missed if the process dies again before it learns that commit's outcome, and 128 more have followed.
 - A running process misses it if the database is exchanged with no failed call and no pause of 50 ms, has the last mark, and has every part that was still held.
 - The list of commits is not handed to a successor group. A service that is killed within a second of its last commit, and stays down while that group retires, is checked by its marks alone.
-- A commit that was lost in a restore, and is accepted again in a later ballot after the operator's word, can stop the service once more.
+- A commit that no acceptor accepted in ballot 0, and that the services' own reports completed, is not in the list.
+- A lost commit whose first proposal reaches an acceptor only after the operator's word can stop the service once more, if it restarts before that epoch closes.
 - [core-124](bugs/core-124-a-stolen-name-stops-its-neighbours.md) stays. A store is still accepted for all of its names or for none.

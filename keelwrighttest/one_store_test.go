@@ -295,6 +295,60 @@ func TestAStoreThatIsExchangedHasNoneOfItsUnsignedPartsAborted(t *testing.T) {
 	}
 }
 
+// A mislabelled store saves each part under another cluster's tag, and misses its first Abort, so that the part is found again.
+// Its Recover then fails for a while, so that the outcome is known before the tag is.
+type mislabelled struct {
+	keelwright.Store
+	missedAt atomic.Pointer[time.Time]
+}
+
+func (s *mislabelled) Prepare(ctx context.Context, req keelwright.Request) error {
+	req.Roster[len(req.Roster)-1]++
+	return s.Store.Prepare(ctx, req)
+}
+
+func (s *mislabelled) Abort(ctx context.Context, part keelwright.Part) error {
+	if s.missedAt.CompareAndSwap(nil, new(time.Now())) {
+		return nil
+	}
+	return s.Store.Abort(ctx, part)
+}
+
+func (s *mislabelled) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	if at := s.missedAt.Load(); at == nil || time.Since(*at) < 3*time.Second {
+		return keelwright.Record{}, keelwright.ErrConflict
+	}
+	return s.Store.Recover(ctx, part, raise)
+}
+
+// A patient store votes no, once another holds its part.
+type patient struct {
+	keelwright.Store
+	other keelwright.Store
+}
+
+func (s patient) Prepare(ctx context.Context, _ keelwright.Request) error {
+	for held, _ := s.other.Held(ctx); len(held) == 0 && ctx.Err() == nil; held, _ = s.other.Held(ctx) {
+		time.Sleep(time.Millisecond)
+	}
+	return keelwright.Decline("no")
+}
+
+func TestAPartThatIsFoundIsNotAbortedBeforeItsTagIsRead(t *testing.T) {
+	t.Parallel()
+	cluster, store := keelwrighttest.New(t), &mislabelled{Store: openVessel(t)}
+	service := mustStart(t, cluster.ServiceProfile("vessel"), store)
+	cluster.Serve(patient{openVessel(t), store}, "yard")
+	cluster.Await("vessel")
+	if _, err := cluster.Client().Commit(patiently(t), keelwright.Op{Service: "vessel"}, keelwright.Op{Service: "yard"}); !errors.Is(err, keelwright.ErrAborted) {
+		t.Fatal(err)
+	}
+	err := service.Wait()
+	if held, _ := store.Held(t.Context()); !errors.Is(err, keelwright.ErrWrongStore) || len(held) != 1 {
+		t.Errorf("the store holds %d parts, and Wait returned %v", len(held), err)
+	}
+}
+
 // A crowded store can give its identity only once, as when that takes a connection and its database has no more.
 type crowded struct {
 	*embedded.DB

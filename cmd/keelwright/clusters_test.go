@@ -19,8 +19,6 @@ type balanced struct {
 	keelwright.Store
 	live  keelwright.Store
 	mixed *atomic.Bool
-	slow  bool // Recover fails at first, so that the abort comes before the roster
-	from  time.Time
 }
 
 func (s balanced) either() keelwright.Store {
@@ -37,9 +35,6 @@ func (s balanced) Abort(ctx context.Context, part keelwright.Part) error {
 }
 
 func (s balanced) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
-	if s.slow && time.Since(s.from) < 6*time.Second {
-		return keelwright.Record{}, keelwright.ErrConflict
-	}
 	return s.either().Recover(ctx, part, raise)
 }
 
@@ -55,40 +50,35 @@ func openEmptyStore(t *testing.T) *embedded.DB {
 }
 
 func TestAnotherClustersPartIsNeverAborted(t *testing.T) {
-	t.Parallel()
-	for name, slow := range map[string]bool{"its roster is read first": false, "its abort comes first": true} {
-		t.Run(name, func(t *testing.T) {
-			s := newShell(t)
-			start := func(profile string, store keelwright.Store) *keelwright.Service {
-				ready := make(chan struct{})
-				ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
-				service := must(keelwright.Start(ctx, filepath.Join(s.dir, profile), store, keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }})))
-				t.Cleanup(func() { cancel(); _ = service.Wait() })
-				<-ready
-				return service
-			}
-			for _, cluster := range []string{"live", "staging"} {
-				s.ok("init " + cluster + " --services yard,vessel --acceptors " + must(localcluster.FreeAddresses(1))[0])
-				s.start("serve -p "+cluster+"/acceptor-0/acceptor.toml", nil)
-				start(cluster+"/services/vessel.toml", openEmptyStore(t))
-			}
-			store := balanced{openEmptyStore(t), openEmptyStore(t), new(atomic.Bool), slow, time.Now()}
-			start("live/services/yard.toml", unfinished{store.live})
-			must(s.dial("live/client.toml").Commit(s.ctx, op("yard", ""), op("vessel", "")))
+	s := newShell(t)
+	start := func(profile string, store keelwright.Store) *keelwright.Service {
+		ready := make(chan struct{})
+		ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
+		service := must(keelwright.Start(ctx, filepath.Join(s.dir, profile), store, keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }})))
+		t.Cleanup(func() { cancel(); _ = service.Wait() })
+		<-ready
+		return service
+	}
+	for _, cluster := range []string{"live", "staging"} {
+		s.ok("init " + cluster + " --services yard,vessel --acceptors " + must(localcluster.FreeAddresses(1))[0])
+		s.start("serve -p "+cluster+"/acceptor-0/acceptor.toml", nil)
+		start(cluster+"/services/vessel.toml", openEmptyStore(t))
+	}
+	store := balanced{openEmptyStore(t), openEmptyStore(t), new(atomic.Bool)}
+	start("live/services/yard.toml", unfinished{store.live})
+	must(s.dial("live/client.toml").Commit(s.ctx, op("yard", ""), op("vessel", "")))
 
-			staging := start("staging/services/yard.toml", store)
-			store.mixed.Store(true)
-			if err := staging.Wait(); !errors.Is(err, keelwright.ErrWrongStore) {
-				t.Errorf("the service ended with %v", err)
-			}
-			held := must(store.live.Held(s.ctx))
-			if len(held) != 1 {
-				t.Fatal("a part that had committed has been discarded")
-			}
-			if r := must(store.live.Recover(s.ctx, held[0], keelwright.Register{})); r.Register != (keelwright.Register{}) {
-				t.Errorf("another cluster has written the ballots %q in the part's register", r.Register)
-			}
-		})
+	staging := start("staging/services/yard.toml", store)
+	store.mixed.Store(true)
+	if err := staging.Wait(); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("the service ended with %v", err)
+	}
+	held := must(store.live.Held(s.ctx))
+	if len(held) != 1 {
+		t.Fatal("a part that had committed has been discarded")
+	}
+	if r := must(store.live.Recover(s.ctx, held[0], keelwright.Register{})); r.Register != (keelwright.Register{}) {
+		t.Errorf("another cluster has written the ballots %q in the part's register", r.Register)
 	}
 }
 

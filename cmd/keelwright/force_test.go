@@ -29,6 +29,9 @@ func TestForcingWhatTwoLostDisksLeftLocked(t *testing.T) {
 	client := s.dial("c/client.toml")
 	id := must(client.Begin(s.ctx, op("yard", ""))).ID()
 	db := must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	if err := s.serveUntilReady(filepath.Join(s.dir, "c/services/yard.toml"), db); err != nil {
+		t.Fatal(err)
+	}
 	if err := db.Prepare(s.ctx, keelwright.Request{Part: keelwright.Part{Tx: id, Service: "yard"}}); err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +114,7 @@ func TestAnOperatorLearnsTheIDOfAPartWhoseEpochIsLost(t *testing.T) {
 	defer db.Close()
 	log := must(os.Create(filepath.Join(s.dir, "yard.log")))
 	defer log.Close()
-	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
+	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithStoreGeneration(1), keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
 	s.await("the service to name the part in its log", func() bool { return strings.Contains(string(must(os.ReadFile(log.Name()))), id.String()) })
 	s.await("the part to be forced and applied", func() bool {
 		s.eventually("force "+id.String()+" --commit"+admin, "were told")
@@ -168,7 +171,7 @@ func TestForcingWhatARestoredStoreHolds(t *testing.T) {
 	defer db.Close()
 	log := must(os.Create(filepath.Join(s.dir, "yard.log")))
 	defer log.Close()
-	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
+	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithStoreGeneration(1), keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
 	s.await("the service to name the part in its log", func() bool {
 		text := string(must(os.ReadFile(log.Name())))
 		return strings.Contains(text, "keelwright force") && strings.Contains(text, id.String())

@@ -27,7 +27,7 @@ type check struct {
 const stories = "TestSilence.*|TestAnEvenGroup.*|TestAnOperatorCanRelease.*|TestACommitThatOnlyOneReplica.*|TestAnAbortThatAnEarlierBuild.*|TestAServiceThatCannotReport.*|TestALatePrepareDoesNotEndTheLook|TestAVetoDoesNotOutweigh.*|TestAServiceThat(Lost|Votes|Invents|SaidNo).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestDisputesThatEnd.*|TestAnAbortThatWasToldAfter.*|TestARestartedMemberDoesNotVouch.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceForgetsAPart.*|TestAServiceThat(Disputes|Missed|IsNamedLate|Posts).*|TestAServiceCannot(Dispute|HaveAnothers).*|TestAnAcceptorThatHas(Met|YetToHear).*|TestASuccessor(Asks|Keeps).*|TestAFloodOfLookupsDoesNotOpen.*|TestARetir(edGroup|ingGroup)(DoesNot|Leaves).*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachine(That|And|DoesNot|CannotSplit).*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestEveryReplicaIsAsked.*|TestALearner.*|TestAPressed.*|TestARegister(That|Takes).*|TestAnInventedEpoch.*|TestTwoPartsInABusyStore.*|TestAnOutbidCommit.*|TestAPartIsReadAgain.*"
 
 var checks = []check{
-	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestATrail.*|TestATagShows.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has|Asks).*|TestOwnBallot.*|TestDirectVotes.*")},
+	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestATrail.*|TestATagShows.*|TestAStoreBelongs.*|TestAProcessFindsThat.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has|Asks).*|TestOwnBallot.*|TestDirectVotes.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
@@ -37,8 +37,7 @@ var checks = []check{
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
-	{"stores that go back", []string{protocol, sdk}, false, goTest("keelwrighttest", "TestAStoreThatLacksOnly.*|TestADatabaseThatGoesBack.*|TestAReplicaFindsThat.*")},
-	{"two clusters", []string{protocol, sdk}, false, goTest("cmd/keelwright", "TestAnotherClustersPart.*|TestAStoreThatHasMoved.*")},
+	{"tags of parts", []string{sdk}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 

@@ -66,6 +66,9 @@ var identityBugs = []bug{
 	{"last-commits-outlast-the-word", "The commits that an operator has given up are still required.", []edit{
 		{protocol, "!bound || n.Generation > b.Generation {", "!bound {"},
 	}},
+	{"repeated-commit-required", "A commit that an operator has given up is required again once a later ballot repeats it.", []edit{
+		{protocol, "protocol.Committed && m.Ballot.IsZero() {\n\t\tfor _, name", "protocol.Committed {\nfor _, name"},
+	}},
 	{"absent-acceptor-never-asked", "An acceptor that was away when a store was admitted is never asked for its commits.", []edit{
 		{protocol, "slices.ContainsFunc(p.Online, wasAway)", "_ = wasAway; false"},
 	}},

@@ -99,3 +99,21 @@ func TestATagShowsWhoseAPartIs(t *testing.T) {
 		t.Error("an earlier release would take the tag for a part of the roster")
 	}
 }
+
+func TestAStoreBelongsToTheLastClusterThatItJoined(t *testing.T) {
+	floors := map[protocol.SeriesID]uint32{}
+	read := func(cluster string) Tenure {
+		tenure, _ := ReadTenure(cluster, func(mark protocol.Epoch) (bool, error) { return floors[mark.Series] >= mark.Number, nil })
+		return tenure
+	}
+	for _, joins := range []string{"old", "old", "new", "old"} {
+		for _, mark := range read(joins).Marks() {
+			floors[mark.Series] = max(floors[mark.Series], mark.Number)
+		}
+		for _, cluster := range []string{"old", "new", "other"} {
+			if read(cluster).IsOurs() != (cluster == joins) {
+				t.Errorf("once it has joined %s, its tenure is %+v", joins, read(cluster))
+			}
+		}
+	}
+}
