@@ -2,7 +2,7 @@ import json, os, signal
 import keelwright, keelwright.psycopg, psycopg_pool
 
 kw = keelwright.Keelwright()
-pool = psycopg_pool.ConnectionPool(os.environ["DATABASE_URL"], connection_class=keelwright.psycopg.Connection, open=True)
+pool = psycopg_pool.ConnectionPool(os.environ["DATABASE_URL"], open=True)
 db = keelwright.psycopg.Database(kw, pool)
 
 def reserve(part: keelwright.Part) -> str:

@@ -28,7 +28,7 @@ import keelwright.psycopg
 FAILURES = RuntimeError, keelwright.Decline, keelwright.KeelwrightError, psycopg.Error
 
 kw = keelwright.aio.Keelwright()
-pool = psycopg_pool.AsyncConnectionPool(URL, connection_class=keelwright.psycopg.AsyncConnection, open=False, **POOL)
+pool = psycopg_pool.AsyncConnectionPool(URL, open=False, **POOL)
 database = keelwright.psycopg.AsyncDatabase(kw, pool)
 connections = httpx.AsyncHTTPTransport()
 

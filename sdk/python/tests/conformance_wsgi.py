@@ -20,7 +20,7 @@ import keelwright.psycopg
 import keelwright.wsgi
 
 kw = keelwright.Keelwright()
-database = keelwright.psycopg.Database(kw, psycopg_pool.ConnectionPool(URL, connection_class=keelwright.psycopg.Connection, open=True, **POOL))
+database = keelwright.psycopg.Database(kw, psycopg_pool.ConnectionPool(URL, open=True, **POOL))
 serving = threading.Event()
 connections = httpx.HTTPTransport()
 app = flask.Flask(__name__)

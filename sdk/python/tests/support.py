@@ -52,7 +52,7 @@ class Process:
     """Stands for an application's process, with its Keelwright, its pool and its Database."""
 
     def __init__(self, test: unittest.TestCase, agent: str = VESSEL, url: str = URL, kind: Any = psycopg_pool.ConnectionPool, **options: Any) -> None:
-        self.pool = test.enterContext(kind(url, **{"connection_class": keelwright.psycopg.Connection, "min_size": 1, "max_size": 8, **options}))
+        self.pool = test.enterContext(kind(url, **{"min_size": 1, "max_size": 8, **options}))
         self.kw = test.enterContext(keelwright.Keelwright(agent))
         self.db = keelwright.psycopg.Database(self.kw, self.pool)
 
@@ -82,7 +82,7 @@ class AsyncProcess:
 
 @asynccontextmanager
 async def async_process(agent: str = VESSEL, **options: Any) -> AsyncIterator[AsyncProcess]:
-    pool = psycopg_pool.AsyncConnectionPool(URL, connection_class=keelwright.psycopg.AsyncConnection, min_size=1, max_size=8, open=False, **options)
+    pool = psycopg_pool.AsyncConnectionPool(URL, min_size=1, max_size=8, open=False, **options)
     async with pool, keelwright.aio.Keelwright(agent) as kw:
         yield AsyncProcess(kw, pool)
 

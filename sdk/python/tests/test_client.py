@@ -108,7 +108,7 @@ class Client(Case):
         program = """if True:
             import keelwright, keelwright.psycopg, os, psycopg_pool
             kw = keelwright.Keelwright()
-            pool = psycopg_pool.ConnectionPool(os.environ["DATABASE_URL"], connection_class=keelwright.psycopg.Connection, open=False)
+            pool = psycopg_pool.ConnectionPool(os.environ["DATABASE_URL"], open=False)
             db = keelwright.psycopg.Database(kw, pool)
             kw.exec({"billing": "before"}, read_your_writes=True)
             name = "parent" if (child := os.fork()) else "child"

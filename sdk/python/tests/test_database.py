@@ -3,9 +3,11 @@
 import asyncio
 import gc
 import os
+import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from typing import Any
@@ -95,9 +97,20 @@ class Handles(Case):
         def function(tx: Transaction) -> None:
             self.vessel.write(tx, "joined")
             with suppress(keelwright.UsageError):
-                self.vessel.write_plainly("escaped")
+                escape()
 
-        self.check_aborts(function, r"no handle.*db\.connection\(tx\)")
+        escape: Callable[[], object]
+        for escape in lambda: self.vessel.write_plainly("the pool's"), lambda: execute(INSERT, "an ORM's own"):  # noqa: B007
+            self.check_aborts(function, r"no handle.*db\.connection\(tx\)")
+
+    def test_it_does_in_a_process_with_no_database_too(self) -> None:
+        program = """if True:
+            import keelwright, os, psycopg
+            conn = psycopg.connect(os.environ["DATABASE_URL"], autocommit=True)
+            keelwright.Keelwright().run(lambda _: conn.execute("INSERT INTO notes VALUES ('escaped')"))
+        """
+        self.assertRegex(subprocess.run([sys.executable, "-B", "-c", program], capture_output=True, text=True).stderr, "AbortedError.*no handle")
+        self.assertEqual(notes(), [])
 
     def test_a_connection_from_before_the_transaction_cannot_escape_it(self) -> None:
         def escape(conn: psycopg.Connection[Any], why: str) -> None:
@@ -158,9 +171,8 @@ class Handles(Case):
                 getattr(keelwright.psycopg, name)
         self.assertRaisesRegex(TypeError, "needs the handle", self.vessel.db.connection, self.vessel.pool)
 
-    def test_a_database_that_could_not_refuse_or_join_is_not_made(self) -> None:
-        unguarded = psycopg_pool.ConnectionPool(URL, open=False)
-        self.assertRaisesRegex(TypeError, "connection_class=keelwright.psycopg.Connection", keelwright.psycopg.Database, self.kw, unguarded)
+    def test_a_database_that_could_not_join_is_not_made(self) -> None:
+        self.assertRaisesRegex(TypeError, "an AsyncConnectionPool", keelwright.psycopg.AsyncDatabase, self.kw, self.vessel.pool)
         self.assertRaisesRegex(keelwright.UsageError, "use one pool", keelwright.psycopg.Database, self.kw, self.billing.pool)
         self.check_aborts(lambda tx: self.billing.write(tx, "a"), "belongs to another Keelwright")
 
@@ -176,8 +188,10 @@ class Connections(Case):
         def function(tx: Transaction) -> None:
             conn = self.vessel.open(tx, autocommit=True)
             running = threads.submit(conn.execute, "SELECT pg_sleep(1)")
-            while not execute("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND pid = %s", conn.info.backend_pid) and not running.done():
-                time.sleep(0.001)
+            pid = conn.info.backend_pid
+            with keelwright.outside():
+                while not execute("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND pid = %s", pid) and not running.done():
+                    time.sleep(0.001)
 
         self.check_aborts(function, "query in progress")
 
@@ -222,21 +236,30 @@ class Connections(Case):
                 seen += rest.execute(query).fetchone(), list(rest), rest.scroll(0, "absolute"), rest.fetchmany(2), rest.fetchall()
             conn.execute("DO 'BEGIN RAISE NOTICE ''noted''; END'")
             seen += cursor.execute("COMMIT").statusmessage, cursor.description, conn.info.transaction_status
-            conn.execute("INSERT INTO once VALUES (1), (1)")
             with self.assertRaises(psycopg.errors.UniqueViolation) as caught:
-                conn.commit()
+                conn.execute("INSERT INTO once VALUES (1), (1)")
             seen += caught.exception.diag.constraint_name, conn.info.transaction_status
+            conn.commit()  # which rolls back
+            seen.append(conn.info.transaction_status)
             conn.remove_notice_handler(on_notice)
             return seen
 
-        execute("""CREATE TABLE once (n int);
-            CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE unique_violation USING CONSTRAINT = 'only_once'; END$$;
-            CREATE CONSTRAINT TRIGGER once AFTER INSERT ON once INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION once()""")
-        self.addCleanup(execute, "DROP TABLE once; DROP FUNCTION once")
+        execute("CREATE TABLE once (n int UNIQUE)")
+        self.addCleanup(execute, "DROP TABLE once")
         with psycopg.connect(URL) as plain:
             want, rows = use(plain), notes()
         execute("DELETE FROM notes")
         self.check_joined(lambda tx: self.assertEqual(use(self.vessel.open(tx)), want), rows)
+
+    def test_a_deferred_constraint_that_fails_aborts_the_transaction(self) -> None:
+        def function(tx: Transaction) -> None:
+            with suppress(psycopg.Error), self.vessel.db.connection(tx) as conn:
+                conn.execute("INSERT INTO once VALUES (1), (1)")
+            self.vessel.write(tx, "a")
+
+        execute("CREATE TABLE once (n int UNIQUE INITIALLY DEFERRED)")
+        self.addCleanup(execute, "DROP TABLE once")
+        self.check_aborts(function, "once_n_key")
 
     def test_the_asynchronous_interface_does_too(self) -> None:
         async def use(conn: psycopg.AsyncConnection[Any]) -> list[Any]:
@@ -408,7 +431,7 @@ class Settings(Case):
         self.assertRaisesRegex(AbortedError, "read-only", value, app, "CREATE TABLE written ()")
 
     def test_a_made_up_setting_is_obeyed_however_a_pool_makes_it(self) -> None:
-        class Regional(keelwright.psycopg.Connection):
+        class Regional(psycopg.Connection[Any]):
             @classmethod
             def connect(cls, *args: Any, **options: Any) -> Any:
                 north(conn := super().connect(*args, **options))

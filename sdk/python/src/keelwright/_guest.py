@@ -35,7 +35,7 @@ async def open_guest(scope: Scope, is_async: bool) -> Any:
         with scope.asking():
             messages = scope.link.request_async(request) if is_async else scope.link.request(request)
             reply = await settled(messages.get())
-        scope.loan = _checked(scope, reply, [])["loan"]
+        scope.loan = _checked(scope, reply, None)["loan"]
     loan = scope.link.loans.get(scope.loan)
     if not isinstance(loan, Loan) or loan.over:
         raise scope.fail(EndedError("the Keelwright transaction's work at this service has ended"))
@@ -44,7 +44,7 @@ async def open_guest(scope: Scope, is_async: bool) -> Any:
     return (AsyncGuest if is_async else BlockingGuest)(scope, loan)
 
 
-def _checked(scope: Scope, reply: Message | None, raised: list[Exception | None]) -> Message:
+def _checked(scope: Scope, reply: Message | None, raised: Exception | None) -> Message:
     """Raises a reply's error. The driver's own exception has more details, so that is used if the two agree."""
     if reply is None:
         raise scope.fail(EndedError("the Keelwright agent was lost"))
@@ -52,9 +52,8 @@ def _checked(scope: Scope, reply: Message | None, raised: list[Exception | None]
         return reply
     if error.get("kind") != "database":
         raise scope.fail(error_of(reply))
-    for own in raised:
-        if own and getattr(own, "sqlstate", None) == error.get("cause"):
-            raise own
+    if raised and getattr(raised, "sqlstate", None) == error.get("cause"):
+        raise raised
     try:
         kind = psycopg.errors.lookup(error.get("cause", LOST))
     except KeyError:
@@ -271,7 +270,7 @@ class Guest:
                     loan.ran(raised := await self._run(run))
         if message and "state" in message:
             self.status = _STATUSES[message["state"]]
-        reply = _checked(scope, message, [raised, loan.last_error])
+        reply = _checked(scope, message, raised)
         if raised:
             raise raised
         return reply.get("text")
@@ -283,7 +282,7 @@ class Guest:
         try:
             for handler in handlers:
                 self.real.add_notice_handler(handler)
-            with outside():  # the real connection refuses any other use within a transaction
+            with outside():  # or psycopg would refuse it, as it does any other use of a real connection
                 await settled(run())
         except Exception as error:
             return error

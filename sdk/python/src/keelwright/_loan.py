@@ -43,7 +43,6 @@ class Loan:
 
     conn: Any = None
     autocommit = False  # as the pool had it
-    last_error: psycopg.Error | None = None  # of the agent's SQL, with the details that the agent does not pass on
 
     def __init__(self, link: Link, number: int, checkout: Checkout, loop: asyncio.AbstractEventLoop | None) -> None:
         """The loop is the one that the pool's connections belong to, unless they block."""
@@ -165,7 +164,7 @@ class Loan:
             if (result := pgconn.get_result()) is None:
                 return error, values
             if result.status == ExecStatus.FATAL_ERROR:
-                error = self.last_error = psycopg.errors.error_from_result(result, encoding)
+                error = psycopg.errors.error_from_result(result, encoding)
                 if not error.sqlstate:
                     raise error
             cells = (result.get_value(row, column) for row in range(result.ntuples) for column in range(result.nfields))

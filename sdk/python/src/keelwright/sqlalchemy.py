@@ -11,6 +11,7 @@ from sqlalchemy import Engine, NullPool, event
 from ._agent import Agent
 from ._database import BaseDatabase
 from ._either import blocking, entered, settled
+from ._guard import NO_HANDLE
 from ._guest import Guest, open_guest
 from ._scope import Handle, refuse_in_transaction
 
@@ -23,13 +24,10 @@ _USAGE = "db.engine(tx)"
 
 
 class Database(BaseDatabase):
-    """The service's database. Make one, before the process serves. Each open transaction takes one of the engine's connections.
-
-    Within a transaction the engine itself then refuses statements, which no abort would undo.
-    """
+    """The service's database. Make one, before the process serves. Each open transaction takes one of the engine's connections."""
 
     def __init__(self, kw: Agent, engine: Engine) -> None:
-        self._engine = _guarded(engine, is_async=False)
+        self._engine = _checked(engine, is_async=False)
         super().__init__(kw, partial(_checkout, engine), is_async=False)
 
     def engine(self, tx: Handle) -> Engine:
@@ -43,7 +41,7 @@ class AsyncDatabase(BaseDatabase):
     """Is the same for an AsyncEngine."""
 
     def __init__(self, kw: Agent, engine: "AsyncEngine") -> None:
-        _guarded(getattr(engine, "sync_engine", None), is_async=True)
+        _checked(getattr(engine, "sync_engine", None), is_async=True)
         self._engine = engine
         super().__init__(kw, partial(_checkout, engine), is_async=True)
 
@@ -61,22 +59,18 @@ def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
     return joined
 
 
-def _guarded(engine: Any, is_async: bool) -> Engine:
+def _checked(engine: Any, is_async: bool) -> Engine:
     # An engine from execution_options has no pool of its own, so a copy of it could not be given one.
     if type(engine) is not Engine or engine.dialect.driver != "psycopg" or engine.dialect.is_async != is_async:
         raise TypeError(f"this needs what {'create_async_engine' if is_async else 'create_engine'} returned, for a URL that begins with postgresql+psycopg://")
-    event.listen(engine, "checkout", _refuse)
-    event.listen(engine, "before_cursor_execute", _refuse_unless_joined)  # on a connection that was taken earlier
     return engine
 
 
-def _refuse(*_: object) -> None:
-    refuse_in_transaction("this engine was used with no handle", f"use {_USAGE}")
-
-
+@event.listens_for(Engine, "before_cursor_execute")
 def _refuse_unless_joined(conn: Any, *_: object) -> None:
+    """Covers the engines of other drivers than psycopg, whose own connections refuse."""
     if not isinstance(conn.connection.driver_connection, Guest):
-        _refuse()
+        refuse_in_transaction(*NO_HANDLE)
 
 
 @asynccontextmanager

@@ -11,7 +11,7 @@ import keelwright.asgi
 import keelwright.psycopg
 
 kw = keelwright.aio.Keelwright()
-pool = psycopg_pool.AsyncConnectionPool(URL, connection_class=keelwright.psycopg.AsyncConnection, open=False, **POOL)
+pool = psycopg_pool.AsyncConnectionPool(URL, open=False, **POOL)
 db = keelwright.psycopg.AsyncDatabase(kw, pool)
 
 

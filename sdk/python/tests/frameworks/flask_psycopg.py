@@ -7,7 +7,7 @@ import keelwright.psycopg
 import keelwright.wsgi
 
 kw = keelwright.Keelwright()
-db = keelwright.psycopg.Database(kw, psycopg_pool.ConnectionPool(URL, connection_class=keelwright.psycopg.Connection, open=True, **POOL))
+db = keelwright.psycopg.Database(kw, psycopg_pool.ConnectionPool(URL, open=True, **POOL))
 app = flask.Flask(__name__)
 app.wsgi_app = keelwright.wsgi.Middleware(app.wsgi_app, kw)  # type: ignore[method-assign]
 

@@ -71,7 +71,7 @@ class Engines(Case):
         event.listen(self.engine, "begin", lambda conn: conn.execute(text("SET LOCAL app.tenant = 'acme'")))
         self.check_joined(function, ["north acme"])
 
-    def test_the_plain_engine_is_refused_even_if_its_error_is_ignored(self) -> None:
+    def test_any_plain_engine_is_refused_even_if_its_error_is_ignored(self) -> None:
         def escaping(escape: Any) -> Any:
             def function(tx: Transaction) -> None:
                 with self.db.engine(tx).begin() as conn:
@@ -82,7 +82,13 @@ class Engines(Case):
             return function
 
         with self.engine.execution_options(isolation_level="AUTOCOMMIT").connect() as earlier:
-            for escape in self.engine.connect, self.engine.raw_connection, lambda: earlier.execute(NOTE, {"note": "escaped"}):
+            escapes = [
+                lambda: earlier.execute(NOTE, {"note": "escaped"}),
+                lambda: Session(self.engine).execute(NOTE, {"note": "escaped"}),
+                lambda: self.engine.raw_connection().cursor().execute("INSERT INTO notes VALUES ('escaped'); COMMIT"),
+                lambda: create_engine("sqlite://").connect().execute(text("CREATE TABLE escaped (n int)")),
+            ]
+            for escape in escapes:
                 self.check_aborts(escaping(escape), r"no handle.*db\.engine\(tx\)")
 
     def test_a_session_that_is_left_open_aborts(self) -> None:
