@@ -1,7 +1,7 @@
 # join-29. What middleware wrote in front of a library's own survived an abort
 
-**Partly open.** In Python, under an ASGI server whose requests get no mark as they arrive, a write still survives if middleware in front of Keelwright's leaves it to a future's callback, a timer of uvloop or an `asyncio.Task` that is made directly,
-and that middleware is not in an ordinary ASGI call when the request reaches Keelwright's: as when it is a plain function that has returned a coroutine of its own.
+**Closed** by [one explicit boundary](../python-boundary.md). A part begins in its wrapped handler, and only that has a handle. So middleware is outside by definition, on either side of the library's own,
+and its writes are ordinary ones, with a ticket or without. The tests are those of the class `Middleware` in `sdk/python/tests/test_boundary.py`. The rest of this file describes the marks and the patches, which are gone.
 
 **How it showed.** Found by looking for [join-27](join-27-in-front-of-the-http-handler.md) in Java, Python and TypeScript. A filter counted each request in the database, and the count stayed after an abort.
 
