@@ -99,7 +99,11 @@ func (r *rig) raiseGeneration(service string) {
 	for process, served := range r.participants() {
 		if served == service {
 			r.environment[process] = fmt.Sprintf(setting, generation+1)
-			r.environment[process+agentSuffix] = r.environment[process]
+			if agent := process + agentSuffix; r.processes[agent] != nil {
+				r.environment[agent] = r.environment[process]
+				r.kill(agent)
+				r.start(agent)
+			}
 		}
 	}
 }
