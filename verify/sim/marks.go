@@ -71,7 +71,8 @@ func (p *participant) checkServed() {
 	if p.spoke || !p.machine.SpeaksForItsServices() {
 		return
 	}
-	if s.lostACommit && p.word <= s.wentBackIn && p.w.now < p.born+outcomeWait/2 {
+	hasWord := func(r *participant) bool { return r.word > s.wentBackIn } // which speaks for the whole store
+	if s.lostACommit && !slices.ContainsFunc(s.replicas, hasWord) && p.w.now < p.born+outcomeWait/2 {
 		p.w.violate("one name has one store", "%s has lost a commit, and is served without an operator's word", p.name)
 	}
 	p.spoke, s.servedIn = true, max(s.servedIn, p.word+1)
