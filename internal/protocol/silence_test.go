@@ -36,10 +36,8 @@ func TestSilenceIsNoAbortHoweverLongItLasts(t *testing.T) {
 	r.requireOneOutcome()
 }
 
-// A majority restarts while the third member is away. vessel asks one that has yet to hear from that member.
-func TestSilenceIsNoAbortAtAMemberThatCannotTellWhoHasRestarted(t *testing.T) {
-	t.Parallel()
-	r := startRig(t, rigSetup{})
+// commitAndLoseAAndC has port apply t1 without B. All but B then go down, and A and C lose their last writes.
+func (r *rig) commitAndLoseAAndC() {
 	r.isolate("B")
 	r.backUp()
 	r.delay("vessel", "Decision")
@@ -48,6 +46,13 @@ func TestSilenceIsNoAbortAtAMemberThatCannotTellWhoHasRestarted(t *testing.T) {
 	r.down("A", "C", "port", "vessel", "client")
 	r.lose()
 	r.process("A").log, r.process("C").log = r.process("A").backup, r.process("C").backup
+}
+
+// A majority restarts while the third member is away. vessel asks one that has yet to hear from that member.
+func TestSilenceIsNoAbortAtAMemberThatCannotTellWhoHasRestarted(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.commitAndLoseAAndC()
 	r.heal()
 	r.up("A", "C")
 	r.run(10 * time.Second)
@@ -63,14 +68,7 @@ func TestSilenceIsNoAbortAtAMemberThatCannotTellWhoHasRestarted(t *testing.T) {
 func TestSilenceIsNoAbortAtAMemberThatHasMissedARestart(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{})
-	r.isolate("B")
-	r.backUp()
-	r.delay("vessel", "Decision")
-	r.submit("A")
-	r.require("port applies t1")
-	r.down("A", "C", "port", "vessel", "client")
-	r.lose()
-	r.process("A").log, r.process("C").log = r.process("A").backup, r.process("C").backup
+	r.commitAndLoseAAndC()
 	vessel := r.process("vessel")
 	r.cuts = map[[2]*process]bool{{r.process("B"), r.process("C")}: true, {r.process("A"), vessel}: true, {r.process("C"), vessel}: true}
 	r.up("A", "C")
