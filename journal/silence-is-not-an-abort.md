@@ -13,7 +13,7 @@ The acceptors cannot tell that history from one in which every disk is whole and
 | Pass over a service that is away, as at `28b0bb78`. | Locks never wait, and a commit can be split. |
 | Have a closing ask every service first. | No split, but the group cannot catch up while any service is down. |
 | Wait for every service before telling the abort. | No split. It was tried and rejected, because locks then wait for a service that is down, and `force` was refused. |
-| The same, with `force` allowed at once (`3433120a`). | Chosen. P4 asks for all the participants, so only our own further promise, O14, is narrowed. A split is worse than a wait. |
+| The same, with `force` allowed at once (`3433120a`). | Chosen. P4 asks for all the participants, so only our own further promises, O14 and O15, are narrowed. A split is worse than a wait. |
 
 An abort that is presumed only because a machine was replaced still passes over a service that is away, since there the holder's own register is a witness. To know that this is the only cause takes a majority that is in reach and has not restarted.
 
@@ -27,7 +27,7 @@ that is away for the retention after a blackout. So there are two parts:
   This part only spares the operator. If it is wrong, as it is for a service of an older build, the first part holds.
 
 **Lookups by id.** An id names only its first service, so when that was away we asked all the others, and a stranger could hold up the answer ([core-44](bugs/core-44-a-stranger-holds-up-a-lookup.md)). Now the first service is waited for. It either
-refutes the commit or gives the roster, and no stranger is asked unless it does not exist.
+refutes the commit or gives the roster, and no stranger is asked.
 
 **Floods.** A told abort is saved, so that no lie can get it overruled by `force`. Anybody can invent ids, so that was bounded for all credentials together, with a 16 MiB Bloom filter beyond the bound, and a restart lost the filter
 ([core-45](bugs/core-45-a-flood-of-lookups-bars-force.md)). A bound for each credential had been rejected, because a busy client would go unanswered. It is now 65,536, which is all that a coordinator can have in flight. Beyond it an abort is still told once no
@@ -42,14 +42,14 @@ The four files had 921 lines, and the three that are left have 641, beside 347 i
 ## Wrong guesses
 
 - The first version ruled out lost writes if a majority had not restarted "when we last heard". A member that had lost touch with a peer took it for unrestarted, and split a commit. That was found by reading, after 1,640 seeds had passed (`87d78472`).
-- The first version also waited for a service that no acceptor had heard of, since the disks may have lost its name too. But we promise an answer to a transaction that names a service which does not exist (O15), and the audit's
-  `steps-groups` (seed 290113768) failed for it. Such a lookup is now answered, once the other services have had half a second to object. Nothing is saved and no service is told, so it cannot split the transaction.
+- A lookup for a service that no acceptor has heard of waits too, which the audit's `steps-groups` (seed 290113768) showed to break our promise of an answer (O15). `78c7e9f3` answered it, once the other services had had half a second to object.
+  But the disks may have lost a new service's very name, and that answer was then wrong. A wrong answer is worse than a wait, so it was taken out again, and O15 does not hold for the transactions from before a majority's restart.
 - To allow `force` we widened "undecidable", and `keelwright tx` then stopped looking such transactions up. It now shows them as presumed.
 
 ## What it costs
 
 - **Availability.** After a majority has restarted, a service that stays down keeps the other services' locks in the transactions that were under way with it, and had not been saved, until it returns or an operator forces them. Their lookups stay *unknown*.
-  No new transaction is affected, except by those locks. In a group of one, every restart is a majority's. A rolling restart is not, if each member catches up before the next.
+  No new transaction is affected, except by those locks. In a group of one, every restart is a majority's. So is one restart while another member is down, once that returns. A rolling restart is not, if each member catches up before the next.
 - **Space.** While any service that the acceptors know of stays away, the lists of the epochs that were open at the restart are kept, and the services keep their records of those. That is about the last 20 s of traffic for each blackout, and it is for good if a service never returns.
 - **Nothing on the path of a commit.** `Settled` is sent every two seconds, and grows by one entry for each series in which the service holds a part. `peak` was not measured.
 
@@ -60,9 +60,6 @@ In the first no disk is bad, so P4 demands a decision. That decision contradicts
 
 The same goes for a service that had heard of the outcome only in the memory of a replica which is now out of reach, since that cannot be told from one that has died. If it comes back and applies its part, the transaction is split.
 
-And if the disks lose the very name of a service that had only just joined, a lookup by id of a transaction that begins with it looks like one for a service that does not exist. If no other service in reach has applied it, the lookup says *aborted*
-(`TestSilenceOfAServiceWhoseNameIsLostSplitsNothing`). This one rests on O15, and would go if such lookups were left unanswered after a blackout.
-
 `TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing` shows the limit. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
 
 **Not covered.** The rule is about the lack of a record. With more than F old disks the acceptors could also come back with a record that a later ballot had outbid, and believe it. That takes two ballots with opposite values, and every disk
@@ -71,4 +68,4 @@ going back to between them. No seed has shown it. An abort that only a minority 
 ## Checks
 
 The model has 3,123 states with lost writes and 4,844 with lies, and nine weakened rules each fail. It now lets a service stay away for ever, and the list be dropped at any time. The simulator's power cut now forbids any abort of what any service has applied.
-Ten new planted bugs are in `verify/mutants/silence.go`.
+Nine new planted bugs are in `verify/mutants/silence.go`.

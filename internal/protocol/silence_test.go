@@ -184,35 +184,6 @@ func TestSilenceOfADroppedListIsNoAbort(t *testing.T) {
 	}
 }
 
-// The disks lose even the name of port, which is down, so a lookup by id looks like one for a service that does not exist.
-func TestSilenceOfAServiceWhoseNameIsLostSplitsNothing(t *testing.T) {
-	t.Parallel()
-	for _, applier := range []string{"port", "vessel"} {
-		r := startRig(t, rigSetup{})
-		r.backUp()
-		r.delay(map[string]string{"port": "vessel", "vessel": "port"}[applier], "Decision")
-		r.submit("A")
-		r.require(applier + " applies t1")
-		r.process("port").store.disk = r.process("port").store.memory.clone()
-		r.down("port")
-		r.services = nil
-		r.loseEveryLastWrite()
-		r.holds = append(r.holds, filter{from: []string{"vessel"}, kinds: []string{"Ask"}})
-		r.run(10 * time.Second)
-
-		// The limit: if only port has applied it, the lookup is wrong.
-		if r.lookUp(); r.saw("client is told t1 aborted") != (applier == "port") {
-			t.Errorf("%s has applied t1, and the lookup led to %q", applier, r.lines)
-		}
-		r.lose()
-		r.run(5 * time.Second)
-		r.up("port")
-		r.run(5 * time.Second)
-		r.forceCommit()
-		r.require("port applies t1", "vessel applies t1")
-	}
-}
-
 // The limit. Every service holds its part and no acceptor has a record, whether the client was told of a commit, of an
 // abort or of nothing. So only an outcome that some service has heard of outlasts every disk, and otherwise the services just agree.
 func TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing(t *testing.T) {

@@ -23,9 +23,6 @@ var silenceBugs = []bug{
 	{"forgotten-part-bars-force", "Nor can one that its services are taken to be able to decide, though one has forgotten it.", []edit{
 		{protocol, " && !c.LacksValue() && !slices", " && !slices"},
 	}},
-	{"lost-name-hides-a-commit", "A lookup for a service that nobody has heard of is answered, though another has applied its part.", []edit{
-		{protocol, "!x.strangerApplied && db.findings", "db.findings"},
-	}},
 	{"one-replica-speaks-for-all", "Only one replica is asked whether it has heard of a commit.", []edit{
 		{protocol, "svc != nil && len(svc.sessions) > 1 {", "svc != nil && false {"},
 	}},

@@ -114,10 +114,10 @@ func TestTheListedWaitsEndWhenTheAcceptorReturns(t *testing.T) {
 		c.do(func() { c.lookUp(tx) })
 	}
 	// strand leaves two services with locks, one acceptor away and another restarted.
-	strand := func(w *world, epoch protocol.Epoch) {
+	strand := func(w *world, epoch protocol.Epoch, killed bool) {
 		w.submitNow(w.mint(epoch, w.services)).stuck = w.services[2]
 		w.runFor(100 * ms)
-		w.killFor(20*time.Second, w.acceptors[0])
+		w.inflict(fault{name: "away", processes: []*process{w.acceptors[0].process}, kill: killed, pause: !killed}, 20*time.Second)
 		w.killFor(ms, w.acceptors[1])
 	}
 	for name, c := range map[string]struct {
@@ -125,11 +125,16 @@ func TestTheListedWaitsEndWhenTheAcceptorReturns(t *testing.T) {
 		locks   bool
 	}{
 		"a participant is down": {func(w *world, epoch protocol.Epoch) {
-			strand(w, epoch)
+			strand(w, epoch, false)
 			stop(w, w.stores[2])
 		}, true},
+		"and the acceptor has restarted too, so it takes the participant's return": {func(w *world, epoch protocol.Epoch) {
+			strand(w, epoch, true)
+			w.inflict(fault{name: "kill", processes: w.stores[2].processes, kill: true}, 40*time.Second)
+			w.runFor(20 * time.Second)
+		}, true},
 		"a participant runs, and its disk is stalled": {func(w *world, epoch protocol.Epoch) {
-			strand(w, epoch)
+			strand(w, epoch, true)
 			w.inflict(fault{name: "slow disk", processes: w.stores[2].processes, syncTime: 1000 * time.Hour}, time.Hour)
 		}, true},
 		"the first service of a lookup is down": {func(w *world, epoch protocol.Epoch) {

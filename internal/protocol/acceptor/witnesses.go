@@ -83,12 +83,6 @@ func (ws *witnesses) needsOne(id protocol.ID, services []string) bool {
 	return len(services) > 0 && !slices.ContainsFunc(services, ws.unheardOf) || !ws.knowsEveryService(id.Epoch.Series)
 }
 
-// noneExists reports whether, for all that we know, a transaction has no service at all.
-func (ws *witnesses) noneExists(id protocol.ID, services []string) bool {
-	heardOf := func(name string) bool { return !ws.unheardOf(name) }
-	return len(ws.firstServices(id)) == 0 && !slices.ContainsFunc(services, heardOf) && ws.knowsEveryService(id.Epoch.Series)
-}
-
 // firstServices is those that we know of with the tag that an id has for its first service. Nearly always there is one.
 func (ws *witnesses) firstServices(id protocol.ID) []string {
 	tag := id.FirstService()
