@@ -10,6 +10,22 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 [The bugs](bugs/README.md) have a folder of their own, with a file for each. [cost-of-correctness](cost-of-correctness.md) adds up what their fixes cost.
 
+## Closing wrong answers by their class
+
+- [go-boundary](go-boundary.md): A Go handler's part is one function, and a bare context is refused.
+- [node-boundary](node-boundary.md), [python-boundary](python-boundary.md) and [java-boundary](java-boundary.md): The same contract in each library.
+- [real-session](real-session.md): Joined SQL runs on the real PostgreSQL session, and the store asks the server what happened.
+- [lending-a-connection](lending-a-connection.md): A library lends the agent a connection, in place of the proxy.
+- [mariadb-checked-at-open](mariadb-checked-at-open.md): MariaDB is checked at `Open` and by the server, and not for each statement.
+- [store-identity](store-identity.md): Every part names its cluster, and only an operator lets a store go back in time.
+- [silence-is-not-an-abort](silence-is-not-an-abort.md): After a majority has restarted, a transaction's services are heard before it is aborted.
+- [a-replaced-machine-is-a-bad-disk](a-replaced-machine-is-a-bad-disk.md): Why an odd group can do no better.
+- [even-groups](even-groups.md): A majority of an even group decides without any service.
+- [durable-events](durable-events.md): The outbox publishes only where an acknowledgement is durable.
+- [upgrades](upgrades.md): A running cluster and older stores are upgraded with nothing lost.
+- [operator-defaults](operator-defaults.md): Which unsafe defaults became refusals, and why some stay.
+- [earlier-bugs](earlier-bugs.md): The bugs from before each had a file.
+
 ## The protocol
 
 - [vote-paths](vote-paths.md): Votes go through the coordinator, and on long links also straight to every acceptor.

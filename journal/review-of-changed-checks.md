@@ -484,7 +484,7 @@ The reviewer wrote none of them.
 | --- | --- | --- |
 | 8010e68e | The proxy searches once a second for a sender that has died. | As strict. It can drop a second of packets from a new process on the same port. The timeline does not know of that, so it can only make a rule fail. |
 | 7c53eb95 | The script of schema changes waits for a connection with which to list the tables. | As strict. The wait comes before the faults, the statements are the same, and after 30 s the run fails. |
-| 30dca5c5 | P4 does not fall due for a transaction whose group lost most of its disks and has retired. | **Looser than the promise, and narrowed.** [The guarantees](../docs/concepts/guarantees.md#more-than-f-bad-disks) let such a transaction wait. But the rule also counted disks that were lost after the retirement, when the group is safe to switch off (D7). Now it counts only those lost before. `TestChecker` has three new cases, and one failed: run. The narrowing is checked below. |
+| 30dca5c5 | P4 does not fall due for a transaction whose group lost most of its disks and has retired. | **Looser than the promise, and narrowed.** [The guarantees](../docs/concepts/guarantees.md#disks) let such a transaction wait. But the rule also counted disks that were lost after the retirement, when the group is safe to switch off (D7). Now it counts only those lost before. `TestChecker` has three new cases, and one failed: run. The narrowing is checked below. |
 | 30dca5c5 | `force-and-groups` stops its clients while the group retires. | **Lighter than the runbook,** which asks only that no service is waiting. It was for check-20. After that fix, one run with the clients left running (seed 1342690905) still failed: `retire` had not ended after two minutes. That was [ops-31](bugs/ops-31-a-no-that-waited-for-ever.md). The clients now stay. |
 | 30dca5c5 | Restarts and blackouts name a service's replicas, and a crash of MariaDB is a kill. | As strict, or stricter. |
 

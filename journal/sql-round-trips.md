@@ -78,7 +78,7 @@ its last one queues. The list grew to 2,800, which halved the rate again, so the
 That is no collapse: in the last run every second committed at least 1,834, and the rest were refused. But 2,000 is all that this server can do, and
 the median wait was 257 ms.
 
-A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/guides/stores.md#setting-up) says how to
+A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/guides/postgresql.md#what-a-part-costs) says how to
 share them out, and the lab follows it. A limit that adapts to the time of an outcome might do without that advice. But a slow disk looks the same, and needs
 more sessions, not fewer.
 

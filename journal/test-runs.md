@@ -46,7 +46,7 @@ Seeds shift with the code, so each of those has a test of its own in [bugs.md](e
 | 3021001397, at 13bc0df0 | A service panicked. | The simulator's mistake, now fixed. The service restarted as its pause ended, and its next life was handed the reports that had waited for the last (`TestWhatAPausedProcessMissedEndsWithItsLife`). |
 | 2021003811, at 13bc0df0 | P4: a client got no answer. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md).** A store vetoed, was restored, and voted prepared, so a bare majority had one abort and one commit. Only the missing acceptor had heard the veto, so the simulator does not excuse the wait. |
 | 7022001986, at d4bb46d6 | P4: a client got no answer. | **A real miss,** now fixed: [core-140](bugs/core-140-a-resumed-opener-ignored-a-refusal.md). |
-| 3023003304, at e1cd6f65 | An acceptor gave up on 128 epochs. | Two bad disks of three, which the simulator takes for one. A replaced machine met only a member that had lost its disk, as in [core-9](bugs/core-9-a-replaced-machine-changes-an-abort.md), and they opened series of their own. That disk was then rolled back, so both that could have voted in them were gone. Somebody else has checked that, and agrees that it is no new bug: the 128 epochs are those of just these four series, the third member was down all the while, and no service prepared a part in them. The [guarantees](../docs/concepts/guarantees.md#a-replaced-machine) count the old machine as a bad disk for such ids. That it took part at all is a miss against D8, and is core-9's. |
+| 3023003304, at e1cd6f65 | An acceptor gave up on 128 epochs. | Two bad disks of three, which the simulator takes for one. A replaced machine met only a member that had lost its disk, as in [core-9](bugs/core-9-a-replaced-machine-changes-an-abort.md), and they opened series of their own. That disk was then rolled back, so both that could have voted in them were gone. Somebody else has checked that, and agrees that it is no new bug: the 128 epochs are those of just these four series, the third member was down all the while, and no service prepared a part in them. The [guarantees](../docs/concepts/guarantees.md#disks) count the old machine as a bad disk for such ids. That it took part at all is a miss against D8, and is core-9's. |
 | 3023003557, at e1cd6f65 | The only store of a service said that it had forked. | **A real bug:** [core-171](bugs/core-171-a-dropped-mark-looks-like-a-fork.md). |
 | 2023005959, at e1cd6f65 | P4: a service still held a part. | **A real miss, and [core-14](bugs/core-14-a-contradicted-majority-waits.md),** as 2021003811 was. A store vetoed, was restored, and voted prepared. Of the three acceptors left of five, two had the abort and one the commit. |
 | 25000104, at e1cd6f65 | P4: a service still held a part. | **A real miss, and [core-160](bugs/core-160-a-member-that-missed-a-replacement.md).** Two members of five were down while a machine was replaced, and the other three opened a series. One of those lost its disk, and two went down. All three that were left counted as lost in that series. The seed passes if a member that has missed a replacement is counted, which would bring back core-9's first way. |

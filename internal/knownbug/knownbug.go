@@ -4,7 +4,7 @@
 // then runs in a process of its own, and is reported as skipped with the bug's id. A control belongs
 // outside the marked part, so that it still has to pass.
 //
-// To see the failure itself, set KEELWRIGHT_SHOW_BUGS=1. The README lists the open bugs, and
+// To see the failure itself, set KEELWRIGHT_SHOW_BUGS=1. docs/reference/known-issues.md lists the open bugs, and
 // journal/bugs has a file for each.
 package knownbug
 
@@ -36,7 +36,7 @@ func Fails(t *testing.T, id string) {
 	case "SKIP":
 		t.Skipf("known bug %s: the test cannot run here\n%s", id, output)
 	case "PASS":
-		t.Fatalf("this test of known bug %s now passes: remove its mark, and the bug from the README's known issues", id)
+		t.Fatalf("this test of known bug %s now passes: remove its mark, and the bug from the known issues", id)
 	default:
 		t.Fatalf("this test of known bug %s gave no verdict:\n%s", id, output)
 	}

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug found since `df0bf7a`: how it showed, its cause, the fix, its test and what the fix cost.
-The open ones are in [the known issues](../../README.md#known-issues). [Earlier bugs](../earlier-bugs.md) are in one table.
+The open ones are in [the known issues](../../docs/reference/known-issues.md). [Earlier bugs](../earlier-bugs.md) are in one table.
 
 | id | what went wrong | state |
 | --- | --- | --- |
@@ -12,8 +12,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changed an outcome | fixed |
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
-| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | partly open |
-| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | partly open |
+| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | fixed |
+| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | a limit |
 | [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
@@ -31,8 +31,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-41](core-41-the-largest-epoch-no-longer-fitted.md) | With longer ids, the largest epoch no longer fitted in a message or a record | fixed |
 | [core-42](core-42-a-veto-during-force.md) | A veto during `force` gave two outcomes | fixed |
 | [core-43](core-43-a-witness-is-asked-once.md) | One failed call to a store turned a lost commit into an abort | fixed |
-| [core-44](core-44-a-stranger-holds-up-a-lookup.md) | A service can hold up a lookup of a transaction that it has no part in | open |
-| [core-45](core-45-a-flood-of-lookups-bars-force.md) | A flood of lookups can keep a disputed transaction from being forced | partly open |
+| [core-44](core-44-a-stranger-holds-up-a-lookup.md) | A service can hold up a lookup of a transaction that it has no part in | fixed |
+| [core-45](core-45-a-flood-of-lookups-bars-force.md) | A flood of lookups can keep a disputed transaction from being forced | fixed |
 | [core-47](core-47-an-old-disk-took-a-replaced-machines-commit.md) | An old disk took a replaced machine's stray commit | fixed |
 | [core-48](core-48-submitting-again-restarted-the-wait-in-line.md) | Submitting again restarted the wait in the client's line | fixed |
 | [core-49](core-49-hung-prepares-were-vetoed-eight-at-a-time.md) | The agent vetoed hung prepares too slowly | fixed |
@@ -75,6 +75,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [part-55](part-55-a-late-batch-was-cancelled.md) | A test's late batch was cancelled before it met the fence | fixed |
 | [part-60](part-60-the-last-turn-borrowed-a-goroutine.md) | A service's last turn could give its jobs to a goroutine that had left | fixed |
 | [part-61](part-61-an-update-outlived-an-abort.md) | The embedded store's `Update` committed at once inside a transaction | fixed |
+| [part-200](part-200-an-acknowledged-event-could-be-lost.md) | An acknowledged event could be lost | None |
+| [part-201](part-201-kafkapub-ignored-its-deadline.md) | The Kafka publisher ignored its deadline | None |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
@@ -95,6 +97,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-41](ops-41-a-reloaded-database-orphaned-parts.md) | In PostgreSQL, a database that was dumped and loaded under a running service lost its parts at the next crash | fixed |
 | [ops-42](ops-42-a-refused-store-gained-a-table.md) | In MariaDB, a store of another format gained a table before it was refused | fixed |
 | [ops-43](ops-43-a-dump-stopped-the-service.md) | In MariaDB, a dump with the default options stopped the service | fixed |
+| [ops-200](ops-200-readiness-ignored-missing-lists.md) | Readiness ignored missing lists | None |
+| [ops-201](ops-201-earlier-stores-could-not-be-upgraded.md) | The stores of earlier builds could not be upgraded | None |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
@@ -104,7 +108,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [disk-7](disk-7-a-second-open-by-another-name.md) | A second `Open` of an embedded store, by another name, lost synced votes | fixed |
 | [disk-8](disk-8-a-volume-that-has-gone.md) | A running acceptor formatted a directory in place of a detached volume | fixed |
 | [disk-9](disk-9-rejoin-if-empty.md) | `--rejoin-if-empty` deleted files in a directory that was not empty | fixed |
-| [disk-10](disk-10-a-damaged-last-batch-was-dropped.md) | The embedded store silently dropped its last synced batch if that was damaged | partly open |
+| [disk-10](disk-10-a-damaged-last-batch-was-dropped.md) | The embedded store silently dropped its last synced batch if that was damaged | fixed |
 | [disk-11](disk-11-damage-deleted-the-archives-tables.md) | An acceptor's archive lost its intact tables before it was set aside | fixed |
 | [disk-12](disk-12-open-copied-the-last-batch-once.md) | After a restart, the embedded store had only one copy of its last batch | fixed |
 | [disk-13](disk-13-many-waits-pinned-the-log.md) | Lookups that waited in many epochs still pinned the log | fixed |
@@ -114,7 +118,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-2](sql-2-a-take-from-a-claimed-row.md) | A committed `Take` vanished with a row that another part had claimed | fixed |
 | [sql-3](sql-3-a-handler-takes-another-role.md) | The service could not finish a part whose handler had taken another role | fixed |
 | [sql-4](sql-4-slow-outcomes-stopped-the-store.md) | A burst of slow outcomes stopped the reservation store for good | fixed |
-| [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | partly open |
+| [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | a limit |
 | [sql-6](sql-6-mariadb-votes-on-an-unfit-server.md) | MariaDB voted on a server that could lose the vote | fixed |
 | [sql-7](sql-7-a-late-answer-from-the-old-primary.md) | A late answer from a dead MariaDB primary counted as a vote | fixed |
 | [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | partly open |
@@ -128,7 +132,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-16](sql-16-maintenance-and-a-held-part.md) | Maintenance and a held part waited for each other | fixed |
 | [sql-17](sql-17-a-large-log-could-not-be-read.md) | A restarted reservation store could not read a large log | fixed |
 | [sql-18](sql-18-session-state-passes-on.md) | A session's state passed to the connection's next transaction | fixed |
-| [sql-19](sql-19-tables-without-transactions.md) | A write to a MyISAM table survives an abort | partly open |
+| [sql-19](sql-19-tables-without-transactions.md) | A write to a MyISAM table survives an abort | fixed |
 | [sql-20](sql-20-transactions-leaked-into-each-other.md) | What one of the application's transactions could not do alone, it could do joined | fixed |
 | [sql-21](sql-21-a-limit-on-rows-passed-on.md) | One transaction's `sql_select_limit` cut the results of the next | fixed |
 | [sql-22](sql-22-a-lock-without-a-write.md) | After a restart, MariaDB lost a lock that no `FOR UPDATE` had taken | fixed |
@@ -205,7 +209,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-136](sql-136-a-decline-for-a-swallowed-time-out.md) | In PostgreSQL, new code that swallows a lock time-out can make a handler decline | fixed |
 | [sql-140](sql-140-a-reservation-declined-for-a-time-out.md) | In the reservation store, a swallowed lock time-out declined a part | fixed |
 | [sql-141](sql-141-a-reservations-code-came-and-went.md) | In the reservation store, code that was gone by the end of a step swallowed a time-out | fixed |
-| [sql-142](sql-142-a-refused-write-in-new-code.md) | In PostgreSQL, new code can swallow the refusal of a write beside a transaction | partly open |
+| [sql-142](sql-142-a-refused-write-in-new-code.md) | In PostgreSQL, new code can swallow the refusal of a write beside a transaction | fixed |
 | [sql-160](sql-160-a-repeated-statement-built-on-its-first-attempt.md) | In MariaDB, a statement that met a lock committed wrong values | fixed |
 | [sql-161](sql-161-delete-ignore-skipped-a-row.md) | In MariaDB, `DELETE IGNORE` swallowed the lock time-out | fixed |
 | [sql-162](sql-162-a-time-out-behind-a-querys-rows.md) | In MariaDB, a lock time-out was lost behind the rows of a query | fixed |
@@ -215,9 +219,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-166](sql-166-a-locking-read-failed-unseen.md) | In PostgreSQL, a function's `FOR UPDATE` failed unseen beside another transaction | fixed |
 | [sql-170](sql-170-the-watcher-looked-at-another-server.md) | In PostgreSQL, the watcher of locks could look at another server | fixed |
 | [sql-171](sql-171-a-clock-opened-the-gate.md) | In PostgreSQL, a clock that went back let a cancelled part be held | fixed |
-| [sql-172](sql-172-new-code-loses-a-setting.md) | In PostgreSQL, code that is newer than the work can lose a setting | partly open |
+| [sql-172](sql-172-new-code-loses-a-setting.md) | In PostgreSQL, code that is newer than the work can lose a setting | fixed |
 | [sql-173](sql-173-an-extension-borrowed-a-name.md) | In PostgreSQL, a function in C escaped under one of the server's names | fixed |
-| [sql-174](sql-174-a-clock-hides-a-time-out.md) | In PostgreSQL, a clock that goes back can hide a swallowed time-out | partly open |
+| [sql-174](sql-174-a-clock-hides-a-time-out.md) | In PostgreSQL, a clock that goes back can hide a swallowed time-out | fixed |
 | [sql-180](sql-180-the-scanner-missed-a-write.md) | In MariaDB, the store misread SQL that the server accepts | fixed |
 | [sql-181](sql-181-new-names-were-not-locked.md) | In MariaDB, some new names were not locked | fixed |
 | [sql-182](sql-182-a-write-queued-behind-a-migration.md) | In MariaDB, a write that queued behind a migration survived an abort | fixed |
@@ -244,17 +248,17 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-262](sql-262-a-prepare-outlived-its-transaction.md) | In MariaDB, a statement that an earlier transaction had prepared was run unread | fixed |
 | [sql-280](sql-280-a-write-that-had-not-run-hid-a-question.md) | In MariaDB, some routines got a wrong `ROW_COUNT()` for the statement before them | fixed |
 | [sql-310](sql-310-one-texts-write-counted-for-the-next.md) | In MariaDB, one trigger's write hid the next one's `ROW_COUNT()` | fixed |
-| [sql-311](sql-311-oracle-code-is-refused-its-own-count.md) | In MariaDB, some code for `sql_mode = ORACLE` is refused its own `SQL%ROWCOUNT` | open |
+| [sql-311](sql-311-oracle-code-is-refused-its-own-count.md) | In MariaDB, some code for `sql_mode = ORACLE` is refused its own `SQL%ROWCOUNT` | fixed |
 | [sql-330](sql-330-a-failed-insert-undid-a-bulk-load.md) | In MariaDB, a failed `INSERT` undid the earlier ones of a bulk load | fixed |
 | [sql-331](sql-331-a-prepared-statement-read-a-rounded-float.md) | In MariaDB, a joined prepared statement read a rounded `FLOAT` | fixed |
-| [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md) | In MariaDB, a joined rollback took a row out of a full-text index | partly open |
+| [sql-332](sql-332-a-rollback-left-a-full-text-index-changed.md) | In MariaDB, a joined rollback took a row out of a full-text index | fixed |
 | [sql-333](sql-333-connections-shared-their-variables.md) | In MariaDB, joined connections shared their user variables and settings | fixed |
 | [sql-334](sql-334-a-triggers-insert-keeps-the-row-count.md) | In MariaDB, a trigger got another `ROW_COUNT()` after its own `INSERT` | fixed |
-| [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md) | In MariaDB, a part that was held across a restart committed without its full-text entries | partly open |
+| [sql-335](sql-335-a-restart-lost-a-parts-full-text-entries.md) | In MariaDB, a part that was held across a restart committed without its full-text entries | fixed |
 | [sql-336](sql-336-a-commit-spoiled-a-tables-history.md) | In MariaDB, a commit spoiled the history of a table that is versioned by transaction id | fixed |
-| [sql-340](sql-340-a-later-connection-took-the-variables.md) | In MariaDB, a later connection took a transaction's user variables | partly open |
+| [sql-340](sql-340-a-later-connection-took-the-variables.md) | In MariaDB, a later connection took a transaction's user variables | fixed |
 | [sql-341](sql-341-writes-near-a-full-text-table-were-refused.md) | In MariaDB, writes that could not reach a full-text index were refused | fixed |
-| [sql-342](sql-342-a-cascade-spoiled-a-tables-history.md) | In MariaDB, a cascade spoiled the history of a table that is versioned by transaction id | partly open |
+| [sql-342](sql-342-a-cascade-spoiled-a-tables-history.md) | In MariaDB, a cascade spoiled the history of a table that is versioned by transaction id | fixed |
 | [sql-200](sql-200-a-slow-connection-was-no-room.md) | In PostgreSQL, an idle store said that it had no room if a connection was slow to open | fixed |
 | [sql-270](sql-270-temporary-things-failed-all-work.md) | In PostgreSQL, others' temporary functions and tables could fail joined work on every try | fixed |
 | [sql-271](sql-271-a-cancel-at-close-was-caught.md) | In the reservation store, a routine could catch the cancel that Close set off | fixed |
@@ -264,14 +268,21 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-360](sql-360-a-limit-did-not-see-its-batch.md) | In the reservation store, the parts of one batch could together pass a limit that each checked | fixed |
 | [sql-361](sql-361-a-decline-for-what-another-declaration-held.md) | In the reservation store, a part was declined for what another declaration only held | fixed |
 | [sql-362](sql-362-new-extensions-made-the-catalog-slow.md) | In PostgreSQL, joined calls timed out after many extensions were installed | fixed |
-| [sql-363](sql-363-an-immediate-trigger-was-put-off.md) | In PostgreSQL, a joined call's immediate trigger was put off with a deferred one of its name | partly open |
-| [sql-364](sql-364-a-deferred-trigger-runs-inside-another.md) | In PostgreSQL, a deferred trigger that another sets off runs too early | open |
+| [sql-363](sql-363-an-immediate-trigger-was-put-off.md) | In PostgreSQL, a joined call's immediate trigger was put off with a deferred one of its name | fixed |
+| [sql-364](sql-364-a-deferred-trigger-runs-inside-another.md) | In PostgreSQL, a deferred trigger that another sets off runs too early | fixed |
 | [sql-320](sql-320-a-claim-took-a-handlers-settings.md) | In PostgreSQL, a key or a result took a handler's settings from its deferred triggers | fixed |
 | [sql-321](sql-321-a-read-had-its-neighbours-settings.md) | In PostgreSQL, a read beside a transaction had that transaction's role and settings | fixed |
 | [sql-322](sql-322-a-neighbours-failure-declined-a-part.md) | In the reservation store, a good part was declined because another in its batch failed | fixed |
 | [sql-323](sql-323-a-trigger-in-a-private-schema.md) | In PostgreSQL, a deferred trigger in a private schema ran without its role and settings | fixed |
 | [sql-350](sql-350-a-restore-changed-an-enums-lock.md) | After a logical restore, the reservation store let a held row's key be taken, if it had an enum | fixed |
 | [sql-324](sql-324-a-trigger-failed-another-counters-parts.md) | In the reservation store, a trigger on one counter failed good parts | fixed |
+| [sql-400](sql-400-hidden-triggers.md) | In MariaDB, a hidden trigger's write survived an abort | None |
+| [sql-401](sql-401-the-catalog-obeyed-a-limit.md) | In MariaDB, the store read only part of the catalog | None |
+| [sql-402](sql-402-mysql-was-accepted.md) | MySQL was accepted, and is not safe | None |
+| [sql-403](sql-403-a-standby-with-a-filter.md) | A MariaDB standby with a replication filter could be promoted without its commits | None |
+| [sql-404](sql-404-safe-updates-stopped-the-service.md) | With sql_safe_updates, a MariaDB service never served | None |
+| [sql-405](sql-405-snapshot-isolation-failed-work.md) | With innodb_snapshot_isolation, joined work failed with error 1020 | None |
+| [sql-406](sql-406-repeats-of-one-key-were-slow.md) | Many repeats of one committed key were answered one at a time | None |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
@@ -300,13 +311,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-26](join-26-a-reply-that-ends-with-its-connection.md) | A reply that only its connection ended counted as whole | fixed |
 | [join-27](join-27-in-front-of-the-http-handler.md) | What middleware wrote in front of `kwhttp.Handler` survived an abort | fixed |
 | [join-28](join-28-cut-reply-in-http-1-0.md) | A cut reply in HTTP/1.0 counted as whole, in TypeScript and Java | fixed |
-| [join-29](join-29-in-front-of-the-libraries-middleware.md) | What middleware wrote in front of a library's own survived an abort | partly open |
+| [join-29](join-29-in-front-of-the-libraries-middleware.md) | What middleware wrote in front of a library's own survived an abort | fixed |
 | [join-35](join-35-in-the-last-requests-transaction.md) | In Python, middleware in front was in the last request's transaction | fixed |
 | [join-36](join-36-a-second-install.md) | A second `kwhttp.Install` on one server had no effect | fixed |
 | [join-44](join-44-a-recovered-panic.md) | An HTTP handler that panicked could commit its first half | fixed |
 | [join-55](join-55-a-server-error-kept-half.md) | A handler that was answered for with a server error could commit its first half | fixed |
 | [join-56](join-56-express-threw-after-responding.md) | A route of Express that threw after it had responded could commit its first half | fixed |
-| [join-57](join-57-a-panic-that-leaves-no-sign.md) | A panic whose recovery leaves no sign can commit the handler's first half | partly open |
+| [join-57](join-57-a-panic-that-leaves-no-sign.md) | A panic whose recovery leaves no sign can commit the handler's first half | fixed |
 | [join-60](join-60-express-was-given-an-error-after-responding.md) | A route of Express that gave `next` an error after it had responded could commit its first half | fixed |
 | [join-61](join-61-a-library-that-gave-no-status.md) | With a library that gave no status, a server error still committed a handler's first half | fixed |
 | [join-62](join-62-an-answered-error-aborted-the-try.md) | An error that Express had answered with 404 aborted the try if it was thrown again | fixed |
@@ -318,7 +329,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-76](join-76-a-redirect-overtook-an-error.md) | A redirect or a 404 that overtook an error in Express committed a route's first half | fixed |
 | [join-77](join-77-koa-and-a-bundled-fastify.md) | Koa and a bundled Fastify could commit a handler's first half | fixed |
 | [join-78](join-78-express-was-taken-for-fastify.md) | A route of Express that used `@fastify/busboy` was refused | fixed |
-| [join-79](join-79-a-handler-whose-promise-is-hidden.md) | In Node, a handler whose promise is hidden can commit its first half | open |
+| [join-79](join-79-a-handler-whose-promise-is-hidden.md) | In Node, a handler whose promise is hidden can commit its first half | fixed |
 | [join-80](join-80-daphne-could-not-call-the-middleware.md) | Under Daphne, every request failed if the middleware was outermost | fixed |
 | [join-85](join-85-express-hid-more-handlers.md) | Express hid more handlers, and their first half could commit | fixed |
 | [join-86](join-86-a-handler-on-another-goroutine.md) | In Go, a handler on another goroutine could commit its first half | fixed |
@@ -330,6 +341,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [join-51](join-51-fields-of-a-request-took-away-its-mark.md) | In Python, some fields of a request took away its mark | fixed |
 | [join-52](join-52-a-mark-stayed-on-a-servers-thread.md) | In Python, a mark stayed on a WSGI server's thread | fixed |
 | [join-101](join-101-a-paused-relay-stopped-the-outbox.md) | A paused relay could stop the outbox | fixed |
+| [join-200](join-200-a-statement-with-no-context.md) | In Go, a statement with no context committed at once | fixed |
 | [lang-1](lang-1-begin-reached-the-next-scope.md) | A `BEGIN` left by one transaction made the next commit without a service's writes | fixed |
 | [lang-2](lang-2-prepared-statement-after-alter-type.md) | After a column changed its type, a prepared statement read and wrote wrong values | fixed |
 | [lang-3](lang-3-java-reply-cut-off.md) | A Java call whose reply was cut off counted as received, so a retry charged twice | fixed |
@@ -357,7 +369,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-31](lang-31-lastval-before-any-insert.md) | `lastval()` gave an id to a connection that had inserted nothing | fixed |
 | [lang-32](lang-32-read-only-was-ignored.md) | Two ways of asking for read-only transactions were ignored | fixed |
 | [lang-33](lang-33-syntax-error-after-a-failure.md) | In a transaction that had failed, a syntax error got another error's code | fixed |
-| [lang-34](lang-34-reset-in-a-routine.md) | A reset in a routine gave the agent's setting, and not the pool's | partly open |
+| [lang-34](lang-34-reset-in-a-routine.md) | A reset in a routine gave the agent's setting, and not the pool's | fixed |
 | [lang-43](lang-43-a-pools-type-parsers-were-lost.md) | A TypeScript pool's type parsers were lost inside a transaction | fixed |
 | [lang-44](lang-44-the-application-name-was-ignored.md) | The proxy ignored `application_name` | fixed |
 | [lang-45](lang-45-a-read-only-pool-could-write.md) | A read-only pool could write, in Java and Python | fixed |
@@ -371,24 +383,26 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-90](lang-90-a-name-was-taken-for-a-beginning.md) | A setting's whole name was taken for the beginning of another | fixed |
 | [lang-91](lang-91-a-keyword-in-pieces-hides-a-reset.md) | A keyword that is built from pieces hides a reset | fixed |
 | [lang-100](lang-100-a-decline-was-answered-with-500.md) | A joined handler that declined was answered with 500, and the try went on | fixed |
-| [lang-101](lang-101-a-pool-for-another-server.md) | A pool for another server's database of the same name wrote to the agent's | partly open |
+| [lang-101](lang-101-a-pool-for-another-server.md) | A pool for another server's database of the same name wrote to the agent's | fixed |
 | [lang-102](lang-102-a-pools-settings-were-kept-for-ever.md) | Python and TypeScript kept a pool's old settings until they restarted | fixed |
 | [lang-103](lang-103-two-settings-were-dropped.md) | The agent dropped a pool's empty setting, and its `extra_float_digits` | fixed |
-| [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | partly open |
-| [lang-106](lang-106-another-pools-setting-is-left-empty.md) | A made-up setting that only another pool has is empty, and not null | open |
+| [lang-105](lang-105-settings-that-no-statement-named.md) | A pool's setting was dropped if only an extension or a parameter's default read it | fixed |
+| [lang-106](lang-106-another-pools-setting-is-left-empty.md) | A made-up setting that only another pool has is empty, and not null | fixed |
 | [lang-107](lang-107-a-waiting-thread-took-in-other-tasks.md) | In Java, an abort undid the writes of tasks that its thread ran while it waited | fixed |
 | [lang-110](lang-110-an-ordinary-thread-took-in-a-task.md) | In Java, an abort undid a task that an ordinary thread took back from the common pool | fixed |
 | [lang-111](lang-111-a-probe-that-hung.md) | In TypeScript, one probe that hung stopped a pool for good | fixed |
-| [lang-112](lang-112-the-probe-waited-for-locks.md) | The probe of a pool's settings waited for locks on the application's tables | partly open |
+| [lang-112](lang-112-the-probe-waited-for-locks.md) | The probe of a pool's settings waited for locks on the application's tables | fixed |
 | [lang-113](lang-113-every-borrower-probed.md) | In Python, a burst of transactions opened more connections than its pool may have | fixed |
 | [lang-120](lang-120-run-in-executor-wrote-outside.md) | In Python, what `run_in_executor` wrote survived an abort | fixed |
 | [lang-121](lang-121-a-returned-future-was-not-awaited.md) | In Python, a function that returned a future committed without its work | fixed |
 | [lang-122](lang-122-a-server-that-only-a-variable-named.md) | A pool that only `PGPORT` named was taken for the agent's database | fixed |
 | [lang-123](lang-123-a-pools-autosave-was-dropped.md) | In Java, a pool's `autosave` was dropped, and a commit then lost its changes | fixed |
-| [lang-124](lang-124-a-result-set-wrote-outside.md) | In Java, a result set from before a transaction wrote outside it | partly open |
-| [lang-125](lang-125-a-read-overtook-a-close.md) | A read saw what closing another connection had rolled back | partly open |
-| [lang-92](lang-92-a-built-insert-was-taken-for-a-reset.md) | A built `INSERT` that ended in `true` was taken for a reset | partly open |
+| [lang-124](lang-124-a-result-set-wrote-outside.md) | In Java, a result set from before a transaction wrote outside it | fixed |
+| [lang-125](lang-125-a-read-overtook-a-close.md) | A read saw what closing another connection had rolled back | fixed |
+| [lang-92](lang-92-a-built-insert-was-taken-for-a-reset.md) | A built `INSERT` that ended in `true` was taken for a reset | fixed |
 | [lang-93](lang-93-an-agent-outlived-its-service.md) | An agent ran on after its PostgreSQL store had been turned away | fixed |
+| [lang-200](lang-200-prisma-merged-lookups.md) | Prisma merged two transactions' lookups into one of them | fixed |
+| [lang-201](lang-201-knex-on-its-own-connection.md) | Knex on its own connection committed outside the transaction | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
@@ -431,6 +445,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-51](time-51-a-slow-service-loses-its-coordinator.md) | A slow handler on slow stores misses the five seconds if its coordinator and client die | fixed |
 | [time-60](time-60-a-pressed-veto-was-thrown-away.md) | A veto that answered a press for a direct vote was thrown away | fixed |
 | [time-61](time-61-a-restarted-service-was-pressed-in-vain.md) | A service that had restarted was pressed for its direct vote in vain | fixed |
+| [time-200](time-200-one-slow-answer-prolonged-a-wait.md) | One slow answer made locks wait for seconds on a frozen disk | fixed |
+| [time-201](time-201-a-forgotten-part-barred-force.md) | A part that another service had forgotten could be neither decided nor forced | fixed |
 | [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | partly open |
 | [check-41](check-41-a-refusal-blames-a-majority-that-is-up.md) | A refusal blames a majority that is up, if none of it knows the id's epoch | fixed |
 | [check-46](check-46-await-waits-like-a-lookup.md) | `Await` waits for a missing acceptor, though its client was told *committed* | fixed |
@@ -448,7 +464,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
 | [record-25](record-25-a-hung-disk-beside-a-low-one.md) | While one acceptor's disk hung, another's that was nearly full went on filling | fixed |
 | [record-20](record-20-a-stall-beside-a-low-disk.md) | While one disk was nearly full, a moment's stall of another acceptor had transactions refused | fixed |
-| [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | partly open |
+| [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | fixed |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
 | [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | fixed |
 | [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | fixed |
@@ -465,7 +481,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
 | [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | open |
 | [core-170](core-170-an-abort-overtook-a-replacement.md) | An abort that overtook the news of a replacement could be changed | fixed |
-| [core-171](core-171-a-dropped-mark-looks-like-a-fork.md) | A restored store was taken for a fork, once a board had dropped an old mark | open |
+| [core-171](core-171-a-dropped-mark-looks-like-a-fork.md) | A restored store was taken for a fork, once a board had dropped an old mark | fixed |
 | [core-180](core-180-a-repeated-abort-undid-the-look.md) | A busy store never discarded two parts of one transaction | fixed |
 | [core-181](core-181-an-outbid-commit-kept-locks.md) | A commit that had been outbid kept locks after a replacement | partly open |
 | [core-200](core-200-a-slow-stores-backlog-of-aborts.md) | A slow store is late with a backlog of aborts after a replacement | open |
@@ -474,10 +490,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |
 | [core-230](core-230-a-late-prepare-ended-the-look.md) | A late `Prepare` had a part discarded, though its register had a commit | fixed |
 | [core-250](core-250-a-rotation-let-a-wrong-store-in.md) | A routine rotation of a key let in a store that had been turned away | fixed |
-| [core-251](core-251-a-theft-withdraws-the-holders-word-too.md) | After a revocation that frees a name, a store that had been turned away can be served | partly open |
+| [core-251](core-251-a-theft-withdraws-the-holders-word-too.md) | After a revocation that frees a name, a store that had been turned away can be served | fixed |
 | [core-260](core-260-a-frozen-client-began-in-an-expired-epoch.md) | A client that had been frozen began a transaction in an expired epoch | fixed |
-| [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | partly open |
-| [core-262](core-262-an-exchanged-store-had-its-parts-aborted.md) | A store that was exchanged under a running process had another cluster's parts aborted | partly open |
+| [core-261](core-261-another-cluster-aborted-a-stores-parts.md) | Another cluster aborted a store's committed parts | fixed |
+| [core-262](core-262-an-exchanged-store-had-its-parts-aborted.md) | A store that was exchanged under a running process had another cluster's parts aborted | fixed |
 | [core-263](core-263-a-replica-was-taken-for-another-cluster.md) | Replicas that first started together could be turned away as another cluster's | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
@@ -489,3 +505,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | open |
 | [check-52](check-52-idle-connections-filled-a-server.md) | Two idle replicas kept every connection of a MariaDB server | fixed |
 | [check-53](check-53-the-identity-waited-for-maintenance.md) | In MariaDB, a dead replica's locks outlasted five seconds while the store's tables were optimized | fixed |
+| [check-200](check-200-steps-were-checked-in-square-time.md) | The lab's check of steps took time that grew with the square of the bookings | fixed |
+| [check-201](check-201-a-stall-derailed-the-kill-steps.md) | A stall derailed the test that kills at each step | fixed |

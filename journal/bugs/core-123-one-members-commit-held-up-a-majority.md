@@ -9,7 +9,7 @@
 **Tried, and undone.** 27abe485 had the leader forget that commit, and go on as if only the three had answered. Somebody else then broke it.
 Let three members save the commit, and the client be told. One goes away, one comes back with a silently old disk, and a store is restored. Those in reach have just what they have above.
 With every member in reach answering at once, and each choice of members and coordinator, the told commit was aborted in 180 runs of 180. Without the change it was in 90, where the three answered before the fourth. In the other 90 it waited, and then committed.
-An old disk beside a restored or lying store is [beyond the guarantees](../../docs/concepts/guarantees.md#what-keelwright-relies-on), and so those 90 remain. But a wait is a lesser harm than a lost commit.
+An old disk beside a restored or lying store is [beyond the guarantees](../../docs/concepts/guarantees.md#assumptions), and so those 90 remain. But a wait is a lesser harm than a lost commit.
 
 **Why no rule can end the wait safely.** To abort loses the commit in that history. To commit is wrong in a third, which is within the guarantees: the fifth and two of the three saved an abort in a higher ballot, the store vetoed honestly, and those two disks are old.
 Nor can the rule be kept for members that have not restarted, since one that was resumed from a snapshot of its memory looks the same.

@@ -16,7 +16,7 @@ A migration can overtake that reading. So before each statement the transaction 
 
 **Tests.** `TestATableThatIsMadeLaterIsRefusedToo`, `TestAnAbortUndoesAWriteToATableThatHasJustChanged`, `TestAnAbortUndoesAWriteThatAMigrationOvertakes`, `TestAnAbortUndoesAWriteThroughANameThatIsHardToLock`, `TestAnAbortUndoesAWriteAfterASlowMigration`, `TestAnAbortUndoesAWriteThatQueuesBehindAMigration`, `TestCodeThatSwallowsErrorsIsRefusedOnlyAResultThatIsLost`, `TestACallThatCannotBeLockedIsRefusedWithTheFix`, `TestAUserWithRightsOnlyOnItsTablesIsRefusedOnlyWhatMayBeANewTable`, `TestAnAbortUndoesAWriteByAnotherUsersCode` and `TestAnAbortUndoesAWriteToAnotherDatabase` (`store/mysql`).
 
-**Cost.** About 0.5 ms of the server's time for each part, and twice that for work. Each statement takes one more round trip, and another for each table, view or routine that is new to its transaction, or four if the table has triggers. A part of one statement took 3.9 to 7.4 ms of CPU in three runs on a busy machine, where it had taken 3.0 ms. The database gets a function for each procedure that is called, and a migration of that procedure waits for held parts. A transaction that needs the other connection opens one. A user who calls procedures needs `CREATE ROUTINE`, and with a binary log `log_bin_trust_function_creators`, or an administrator must make each function. One without `UPDATE` on the whole database cannot name a temporary table or a `WITH` query in a compound statement or an `EXECUTE`. The server makes a temporary table on disk for each question about triggers. For 0.3 s after such a statement in any database, parts wait for a reading of the catalog. An `UPDATE` or `DELETE` that only joins such a table is refused too. So is harmless built SQL until it is marked, and a user whose triggers, routines or views somebody else made needs [three grants](../../docs/guides/stores.md#sql-that-the-store-cannot-read). Code that swallows errors and may ask for the last statement's result, as after a branch, is refused unless it is the transaction's first statement or is locked already. If such code follows a statement that gave warnings, nobody may ask for warnings until the next statement that uses a table.
+**Cost.** About 0.5 ms of the server's time for each part, and twice that for work. Each statement takes one more round trip, and another for each table, view or routine that is new to its transaction, or four if the table has triggers. A part of one statement took 3.9 to 7.4 ms of CPU in three runs on a busy machine, where it had taken 3.0 ms. The database gets a function for each procedure that is called, and a migration of that procedure waits for held parts. A transaction that needs the other connection opens one. A user who calls procedures needs `CREATE ROUTINE`, and with a binary log `log_bin_trust_function_creators`, or an administrator must make each function. One without `UPDATE` on the whole database cannot name a temporary table or a `WITH` query in a compound statement or an `EXECUTE`. The server makes a temporary table on disk for each question about triggers. For 0.3 s after such a statement in any database, parts wait for a reading of the catalog. An `UPDATE` or `DELETE` that only joins such a table is refused too. So is harmless built SQL until it is marked, and a user whose triggers, routines or views somebody else made needs [three grants](../../docs/guides/mariadb.md). Code that swallows errors and may ask for the last statement's result, as after a branch, is refused unless it is the transaction's first statement or is locked already. If such code follows a statement that gave warnings, nobody may ask for warnings until the next statement that uses a table.
 
 **Considered.** No setting forbids the write. `enforce_storage_engine` governs only new tables, a session cannot give up a privilege, and `BACKUP STAGE` blocks the whole server. A warning on `ROLLBACK TO SAVEPOINT` would show one before the vote, but to vote no then would split every such transaction, and not only those that abort.
 
