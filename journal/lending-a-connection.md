@@ -46,6 +46,11 @@ A process that blocks its event loop for longer therefore loses a connection whe
 The first version ended every loan with the lease. A handler of `commit` has no lease, only the deadline for its vote, so one that hung was reported as a conflict and tried again until its client's 20 s had passed.
 The conformance suite caught that.
 
+## A pool that is full
+
+The agent cannot see how large the application's pool is, so it keeps no room for transactions that are under way, as the Go store does. At first a transaction waited out its lease for a connection, and was then tried again
+as a conflict. It now fails as busy after a second, if the library has other connections on loan. With none, the pool may only be slow to open its first, and the wait goes on.
+
 ## Which connection checks a loan
 
 The check first used the pool that applies outcomes. While slow commits held all of that, no work could begin, and `TestTheLeaseEndsAStatementWhileCommitsAreSlow` hung.

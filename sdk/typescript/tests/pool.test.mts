@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { outside } from "keelwright";
 import pg from "pg";
 
 import { another, applied, db, insert, notes, outcomeOf } from "./harness.mjs";
@@ -89,6 +90,16 @@ test("a pool that has no connection to give fails the transaction, and the next 
   await assert.rejects(kw.run((tx) => tx.db.query(insert, ["a"])).finally(() => held.release()), { message: /pool gave no connection/ });
   await kw.run((tx) => tx.db.query(insert, ["b"]), applied);
   assert.deepEqual(await notes(), ["b"]);
+});
+
+test("a transaction that finds the pool taken by others fails soon, and is not tried again", async (t) => {
+  const [kw] = another(t, { max: 1 });
+  let tries = 0;
+  await kw.run(async (tx) => {
+    await tx.db.query(insert, ["a"]);
+    await assert.rejects(outside(() => kw.run((other) => (tries++, other.db.query(insert, ["b"])))), { message: /so give it more/ });
+  }, applied);
+  assert.deepEqual([tries, await notes()], [1, ["a"]]);
 });
 
 test("a session that the agent ends does not end the process, though the pool has no listener for errors", async (t) => {
