@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -84,13 +85,18 @@ func (c *client) pursue(ctx context.Context, b booking, wait time.Duration) {
 		return
 	}
 	if b.keyAt != "" && rand.N(3) == 0 {
-		_, err := fmt.Fprintf(c.outbox, "\n%s%s.\n", keyPrefix, b.name)
-		must(err)
+		c.offerKey(c.outbox, b.name)
 	}
 	for c.attempt(b, wait) == unknown && b.keyAt != "" && ctx.Err() == nil {
 		wait = longWait
 		sleep(ctx, 100*time.Millisecond)
 	}
+}
+
+// offerKey has the process that follows a file try a booking's key.
+func (c *client) offerKey(file *os.File, booking string) {
+	_, err := fmt.Fprintf(file, "\n%s%s.\n", keyPrefix, booking)
+	must(err)
 }
 
 // untilJustBefore sleeps until some time in the last two seconds before end, and reports whether the client is to go on.
@@ -126,7 +132,7 @@ func (c *client) takeSteps(ctx context.Context, a *attempt, ops []keelwright.Op)
 			op.Payload = []byte(order{parseOrder(string(op.Payload)).key, []string{fail, decline}[rand.N(2)], a.booking}.String())
 		}
 		value, err := c.step(ctx, op)
-		if err != nil && c.Habits.Heedless {
+		if err != nil && (c.Habits.Heedless || c.Habits.Halfway) {
 			c.record.add(event{Kind: reached, Text: ignoredSteps, Count: 1})
 			again := slices.ContainsFunc(ops[:i], func(before keelwright.Op) bool { return before.Service == op.Service })
 			if again || !errors.Is(err, keelwright.ErrDeclined) { // only a service's first step may be declined and left out
@@ -219,6 +225,11 @@ func (c *client) report(a *attempt, result keelwright.Result, err error, readabl
 		if errors.Is(err, keelwright.ErrExpired) {
 			e.Cause = expired
 		}
+	}
+	if c.record.node == snoop {
+		e.Text = fmt.Sprint(err) // which may not give the id away either
+	} else if c.Habits.Snooped && err == nil && !result.Repeated && c.booking(a.booking).keyAt != "" {
+		c.offerKey(c.usedKeys, a.booking)
 	}
 	e.Repeated, e.Readable = result.Repeated, readable && err == nil
 	for _, value := range result.Values {

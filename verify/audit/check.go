@@ -79,6 +79,7 @@ type checker struct {
 	epochs    map[string]time.Duration // when the first id of each was seen
 
 	storeLosses map[string][]event // by service
+	admissions  map[string][]event // each service's refusals, the operator's words, and the parts that it found lost
 
 	failedBegins []event
 	upsets       []time.Duration // floods and restarts, which may leave a queue behind
@@ -98,6 +99,7 @@ func check(events []event, s settings) verdict {
 		epochs:    map[string]time.Duration{},
 
 		storeLosses: map[string][]event{},
+		admissions:  map[string][]event{},
 	}
 	byID := map[string]*transaction{}
 	var all []*transaction
@@ -105,6 +107,8 @@ func check(events []event, s settings) verdict {
 	for _, e := range events { // first, since a sample is written after the stretch that it describes
 		if e.Kind == sampled {
 			c.machine = append(c.machine, e)
+		} else if e.Kind == turnedAway || e.Kind == admitted || e.Kind == lostPart {
+			c.admissions[e.Node] = append(c.admissions[e.Node], e)
 		}
 	}
 	for _, e := range events {
@@ -148,6 +152,8 @@ func check(events []event, s settings) verdict {
 		case e.Kind == storeLost:
 			c.storeLosses[e.Node] = append(c.storeLosses[e.Node], e)
 			c.counts["stores "+e.Text]++
+		case e.Kind == meddled:
+			c.fail(foreignParts, e.Text, "%s, which belongs to another cluster, %s its part", e.Node, e.Result)
 		case e.Kind == slowSync || e.Kind == slowWake:
 			c.counts["machine "+string(e.Kind)]++
 		case e.Kind == revoked:
@@ -202,6 +208,7 @@ func check(events []event, s settings) verdict {
 			c.checkDiverted(e, all)
 		}
 	}
+	c.checkAdmissions(all)
 	c.checkWork(all)
 	c.checkBookings(events, all)
 	c.checkLibraries(events)
@@ -387,6 +394,7 @@ func (c *checker) syncedBetween(node string, from, to time.Duration) bool {
 func (c *checker) checkLock(tx *transaction, service string, from, to time.Duration) {
 	if to-from > goodSpell {
 		c.counts["locks held over 5 s"]++
+		c.counts["locks held over 5 s, "+c.whyHeld(tx, service, from, to)]++
 	}
 	for _, d := range c.drains[service] {
 		if from < d.Since && to > d.Since {
@@ -427,7 +435,7 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 	switch e.Result {
 	case committed:
 	case unknown:
-		if e.Node == inspector && !c.majorityLost(c.epochs[epochOf(tx.Tx)], e.At) {
+		if e.Node == inspector && !c.majorityLost(c.epochs[epochOf(tx.Tx)], e.At) && !c.mayNeverKnow(tx, e) {
 			c.fail(answered, tx.Tx, "no answer with everything mended")
 		}
 	case expired:

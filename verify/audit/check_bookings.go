@@ -4,6 +4,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -19,7 +20,11 @@ const (
 	readYourWrites = "read-your-writes"
 	leaseEnds      = "lease-ends"
 	neverOversold  = "never-oversold"
+	wholeHandler   = "whole-handler"
+	keyIsPrivate   = "key-is-private"
 )
+
+const keysWithheld = "results withheld from another client"
 
 const lateResults = "results fetched at the retention's end"
 
@@ -65,6 +70,13 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 				runs = slices.DeleteFunc(slices.Clone(runs), func(run string) bool { return !slices.Contains(e.Runs, run) })
 			}
 			c.checkReturn(e, winnerFor(e, commits[e.Booking]), runs)
+		case halted:
+			c.counts[haltedBy(e.Cause)]++
+			if slices.Contains(applied[e.Booking], e.Text) {
+				c.fail(wholeHandler, "", "%s applied %q, whose handler %s", e.Node, e.Text, e.Cause)
+			} else if i := slices.IndexFunc(commits[e.Booking], func(tx *transaction) bool { return slices.Contains(tx.Runs, e.Text) }); i >= 0 {
+				c.fail(wholeHandler, commits[e.Booking][i].Tx, "it committed, though the handler of %q %s", e.Text, e.Cause)
+			}
 		case read:
 			if c.counts["writes read"]++; e.Count == 0 {
 				c.fail(readYourWrites, "", "%s did not find booking %s in %s's database", e.Node, e.Booking, e.Service)
@@ -121,6 +133,10 @@ func (c *checker) checkRuns(commits []*transaction, applied []string) {
 }
 
 func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
+	if e.Node == snoop && winner != nil {
+		c.checkSnoop(e, winner, applied)
+		return
+	}
 	c.counts["returned "+e.Result]++
 	if winner != nil && e.At-winner.Since < c.retention {
 		if e.Cause == expired || e.Result == expired {
@@ -163,6 +179,19 @@ func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
 	}
 	if e.Node == inspector && (e.Result == unknown || e.Result == unapplied) {
 		c.fail(resultKept, "", "booking %s returned %s with everything mended: %s", e.Booking, e.Result, e.Text)
+	}
+}
+
+// checkSnoop wants a client of another name to be told unknown for a key that has committed, and nothing more.
+func (c *checker) checkSnoop(e event, winner *transaction, applied []string) {
+	given := slices.ContainsFunc(applied, func(run string) bool { return slices.Contains(e.Runs, run) || strings.Contains(e.Text, run) })
+	switch {
+	case given || e.Tx == winner.Tx || strings.Contains(e.Text, winner.Tx):
+		c.fail(keyIsPrivate, winner.Tx, "%s was given the id or a result of booking %s", e.Node, e.Booking)
+	case e.Result != unknown:
+		c.fail(errorIsFinal, winner.Tx, "it committed, but %s's try of booking %s returned %s (%s)", e.Node, e.Booking, e.Result, e.Text)
+	case e.At-e.Since < time.Second: // so it did not merely run out of time
+		c.counts[keysWithheld]++
 	}
 }
 

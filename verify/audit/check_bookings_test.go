@@ -35,6 +35,14 @@ func TestBookingRules(t *testing.T) {
 		r.entry.At = 90000 * ms
 		r.more = slices.Concat(announce(run, 9500*ms, 12000*ms), announce(other, addedAt, 11000*ms))
 	}
+	snooped := func(change func(*event)) func(*record) {
+		e := event{Kind: returned, Node: snoop, Since: 11000 * ms, At: 11100 * ms, Booking: "b", Result: unknown}
+		change(&e)
+		return func(r *record) { r.more = []event{e} }
+	}
+	halt := func(run string) func(*record) {
+		return func(r *record) { r.more = []event{{Kind: halted, Node: "s", At: 9500 * ms, Booking: "b", Text: run}} }
+	}
 	// The key commits again, after the retention.
 	again := func(r *record) {
 		r.text += "69 d begun tx=t2; 70.1 s voted prepared tx=t2; 71 s learned committed tx=t2;"
@@ -67,6 +75,14 @@ func TestBookingRules(t *testing.T) {
 		}, oneCommit},
 		{"which excuses no answer from before", func(r *record) { again(r); r.answer.Result = aborted }, errorIsFinal},
 		{"a result expires too soon", func(r *record) { r.answer.Result, r.answer.Cause = unapplied, expired }, resultKept},
+		{"a client of another name is told unknown", snooped(func(e *event) {}), ""},
+		{"or is given the result", snooped(func(e *event) { e.Runs = []string{run} }), keyIsPrivate},
+		{"or the id", snooped(func(e *event) { e.Tx = "t1" }), keyIsPrivate},
+		{"or the id in an error", snooped(func(e *event) { e.Text = "the key is t1's" }), keyIsPrivate},
+		{"or is told that nothing has committed", snooped(func(e *event) { e.Result = aborted }), errorIsFinal},
+		{"a handler of another try stopped halfway", halt(other), ""},
+		{"or the one that was applied", halt(run), wholeHandler},
+		{"or one that the commit relied on", func(r *record) { halt(other)(r); r.begun.Runs = []string{run, other} }, sawWhatCommits + " " + wholeHandler},
 		{"another id is returned", func(r *record) { r.answer.Tx = "t2" }, oneCommit},
 		{"a first try is called a repeat", func(r *record) { r.answer.Repeated = true }, oneCommit},
 		{"a call that committed returns aborted", func(r *record) { r.answer.Result = aborted }, errorIsFinal},

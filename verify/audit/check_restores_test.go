@@ -9,16 +9,29 @@ import (
 
 func TestAStoreThatGoesBackExcusesOnlyItsOwnPart(t *testing.T) {
 	const (
-		vote   = "10 c begun; 10.1 s asked; 10.2 s locked; 10.3 s synced; 10.4 s voted prepared;"
-		commit = vote + "10.5 c told committed; 10.6 s released committed;"
-		forgot = commit + "12 s store-lost since=10.35;"
-		kept   = commit + "12 s store-lost since=10.45;"
-		asking = "11 a0 down; 21 d told unknown since=13;"
-		no     = "10 c begun; 10.1 s asked; 10.2 s vetoed; 10.3 s voted aborted; 10.4 c told aborted;"
-		stale  = commit + "80 s store-lost since=10.45; 80 s booted; 81 s restored;"
+		vote    = "10 c begun; 10.1 s asked; 10.2 s locked; 10.3 s synced; 10.4 s voted prepared;"
+		commit  = vote + "10.5 c told committed; 10.6 s released committed;"
+		word    = "12.1 s booted; 12.2 s turned-away; 12.3 s admitted; 12.3 s booted;"
+		lacking = commit + "12 s store-lost since=10.35; 12.1 s booted;"
+		forgot  = commit + "12 s store-lost since=10.35;" + word
+		more    = "9 c begun tx=t2; 9.1 c told aborted tx=t2;"
+		kept    = commit + "12 s store-lost since=10.45;"
+		asking  = "11 a0 down; 21 d told unknown since=13;"
+		no      = "10 c begun; 10.1 s asked; 10.2 s vetoed; 10.3 s voted aborted; 10.4 c told aborted;"
+		stale   = commit + "80 s store-lost since=10.45; 80 s booted; 81 s restored;"
 	)
 	for _, c := range []struct{ name, record, want string }{
 		{"it lacks a part from after the copy", forgot, ""},
+		{"and is served all the same", lacking, lossRefused},
+		{"or until it is refused", lacking + more + "12.15 s asked tx=t2;" + word, lossRefused},
+		{"or is refused late", lacking + "17.1 s turned-away", lossRefused},
+		{"but not with no majority", lacking + "11 a0 down; 11 a1 down; 17.1 s turned-away", ""},
+		{"it goes back under a running service", commit + more + "12 s store-lost since=10.35; 13.9 s asked tx=t2; 14.2 s turned-away", ""},
+		{"which goes on too long", commit + more + "12 s store-lost since=10.35; 14.1 s asked tx=t2; 14.2 s turned-away", lossRefused},
+		{"it is refused again", forgot + "13 s turned-away", needsNoOperator},
+		{"for a lost part", forgot + "12.9 s lost-part; 13 s turned-away", ""},
+		{"or after a restart", forgot + more + "13 s asked tx=t2; 14 s booted; 15 s turned-away", needsNoOperator},
+		{"a store that has lost nothing is refused", commit + "12 s booted; 13 s turned-away; 90 s applied", needsNoOperator},
 		{"and says so", forgot + "13 s lost-part", ""},
 		{"Await does not confirm it", forgot + "20 s awaited unapplied", ""},
 		{"or does", forgot + "20 s awaited confirmed", readYourWrites},

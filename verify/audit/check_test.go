@@ -91,7 +91,7 @@ const (
 
 func TestChecker(t *testing.T) {
 	const (
-		cluster  = "0 a0 joined; 0 a1 joined; 0 a2 joined;"
+		cluster  = "0 a0 joined; 0 a1 joined; 0 a2 joined; 0.1 a0 booted; 0.1 a1 booted; 0.1 a2 booted;"
 		begin    = "10 c begun;"
 		vote     = begin + "10.1 s asked; 10.2 s locked; 10.3 s synced; 10.4 s voted prepared;"
 		commit   = vote + "10.5 c told committed; 10.5 s learned committed; 10.6 s released committed; 90 s applied;"
@@ -140,9 +140,8 @@ func TestChecker(t *testing.T) {
 		{name: "and is logged", record: commit + "20 rig all-old; 30 d looked-up aborted; 99 a0 warned text=t1"},
 		{name: "or was first told afterwards", record: begin + "20 rig all-old; 29 s voted prepared; 30 d looked-up aborted; 31 d looked-up committed", want: oneOutcome},
 		{name: "or had a witness", record: witnessed, want: oneOutcome},
-		{name: "which was a second late", record: witnessed + "19 s down; 21.9 s up", want: oneOutcome},
-		{name: "or later", record: witnessed + "19 s down; 22.1 s up"},
-		{name: "or cut off", record: witnessed + "29 s cut to=a1"},
+		{name: "which was late", record: witnessed + "19 s down; 22.1 s up", want: oneOutcome},
+		{name: "or cut off", record: witnessed + "29 s cut to=a1", want: oneOutcome},
 		{name: "but was begun afterwards", record: commit + "9 rig all-old; 30 d looked-up aborted; 99 a0 warned text=t1", want: oneOutcome},
 		{name: "a vote on a server that does not sync", record: commit + "12 s unsafe since=10", want: safeVote},
 		{name: "for a part from before that", record: commit + "12 s unsafe since=10.15"},
@@ -183,6 +182,19 @@ func TestChecker(t *testing.T) {
 		{name: "with a bare majority", record: lateForZ + "9 a0 down", want: noNeedlessWait},
 		{name: "with one that has restarted", record: lateForZ + "9 a0 down; 11 a1 booted"},
 		{name: "with all up, and one restarted", record: lateForZ + "11 a1 booted", want: noNeedlessWait},
+		{name: "with all up, and two restarted", record: lateForZ + "11 a1 booted; 11 a2 booted"},
+		{name: "one at a time", record: lateForZ + "11 a1 booted; 12 rig caught-up; 13 a2 booted", want: noNeedlessWait},
+		{name: "or too late to matter", record: lateForZ + "11 a1 booted; 15.3 a2 booted", want: noNeedlessWait},
+		{name: "or before it began", record: lateForZ + "8.9 a1 booted; 11 a2 booted", want: noNeedlessWait},
+		{name: "or after it was saved", record: lateForZ + "10.5 c told aborted; 11 a1 booted; 11 a2 booted", want: noNeedlessWait},
+		{name: "or long before it was", record: lateForZ + "11 a1 booted; 11 a2 booted; 14.9 d looked-up aborted", want: noNeedlessWait},
+		{name: "two restarted, and the service is back", record: lateForZ + "11 a1 booted; 11 a2 booted; 14.9 z up", want: locksFreed},
+		{name: "two restarted, and the first service does not exist", record: typoLookup + "11 a1 booted; 11 a2 booted; 30 inspector looked-up unknown since=22"},
+		{name: "or only one", record: typoLookup + "11 a1 booted", want: answeredTypo},
+		{name: "or two before it began", record: typoLookup + "8.9 a1 booted; 8.9 a2 booted", want: answeredTypo},
+		{name: "or after it was answered", record: typo + "10.5 d looked-up aborted; 11 a1 booted; 11 a2 booted; 20 c looked-up unknown since=12", want: answeredTypo},
+		{name: "or it is submitted", record: typo + "11 a1 booted; 11 a2 booted; 18 c told unknown since=10", want: answeredTypo},
+		{name: "another cluster aborts a part", record: commit + "11 s-astray meddled aborted", want: foreignParts},
 		{name: "a client whose services are all down", record: waiting + "9 a0 down; 9 s down"},
 		{name: "a lookup whose first service is down", record: "10 c begun z=1 first=z; 18 c looked-up unknown since=10; 9 a0 down; 9 z down"},
 		{name: "or another", record: "10 c begun z=1 first=s; 18 c looked-up unknown since=10; 9 a0 down; 9 z down", want: noNeedlessWait},

@@ -14,9 +14,8 @@ import (
 
 // docs/guides/releasing.md says why these are the commits.
 const (
-	// oldestCompatible is the oldest build from which a running cluster can be upgraded. No earlier
-	// commit is promised to have today's formats, so until there is a release it is the last one.
-	oldestCompatible = "HEAD"
+	// oldestCompatible is the oldest build from which a running cluster can be upgraded.
+	oldestCompatible = "28b0bb78a178399fd0fd79bb0e5c2a5b010b9058"
 	// lastIncompatible has the formats before today's. This build must refuse its data and its processes.
 	lastIncompatible = "df0bf7aff9b945c2e12bd6887455d78f5775458e"
 )

@@ -10,7 +10,7 @@ import (
 
 // sleep lets the load run for a random number of seconds between two bounds.
 func (r *rig) sleep(least, most float64) {
-	time.Sleep(time.Duration((least + r.random.Float64()*(most-least)) * float64(time.Second)))
+	r.wait(time.Duration((least + r.random.Float64()*(most-least)) * float64(time.Second)))
 }
 
 func (r *rig) shuffled(names []string) []string {

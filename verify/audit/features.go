@@ -57,6 +57,11 @@ func withLateKeys(s settings) settings {
 	return s
 }
 
+func snooped(s settings) settings {
+	s.Habits.Snooped, s.MustSee = true, []string{"keys repeated", keysWithheld}
+	return s
+}
+
 var featureScenarios = []scenario{
 	{"steps-clients", withBookings, clientsDie},
 	{"steps-chaos", withBookings, chaos},
@@ -68,6 +73,8 @@ var featureScenarios = []scenario{
 	{"sql-steps-restarts", withSQLBookings, restarts},
 	{"steps-retention", withLateKeys(withBookings), restartsInRetention},
 	{"sql-steps-retention", withLateKeys(withSQLBookings), restartsInRetention},
+	{"steps-snooped", snooped(withBookings), snooping},
+	{"sql-steps-snooped", snooped(withSQLBookings), snooping},
 	{"slow-service", settings{Habits: habits{Slow: true}, MustSee: []string{besideSlow}}, func(r *rig) { r.sleep(25, 25) }},
 	{"minority-and-service", settings{}, minorityAndService},
 	{"queued-clients", withQueuedStatements, clientsDie},

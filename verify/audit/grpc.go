@@ -35,6 +35,12 @@ func (a application) grpcServer(service *keelwright.Service) *grpc.Server {
 		if err != nil {
 			return nil, err
 		}
+		if a.Halfway && rand.N(8) == 0 {
+			if a.halt(text, []string{handlerFailed, handlerPanicked}[rand.N(2)]) == handlerPanicked {
+				panic("panicked on purpose")
+			}
+			return nil, status.Error(codes.NotFound, "failed on purpose") // no server error, and not marked as an answer
+		}
 		switch rand.N(100) {
 		case 0:
 			panic("panicked on purpose")

@@ -40,6 +40,10 @@ type habits struct {
 	Claims bool
 	// Heedless has some handlers of steps fail after they have written, and functions go on as if no step had failed.
 	Heedless bool
+	// Halfway has some joined handlers stop halfway, or write outside their transaction, and functions go on as if no call had failed.
+	Halfway bool
+	// Snooped has a client of another name try each key that has committed.
+	Snooped bool
 	// GRPC makes the joined calls through gRPC.
 	GRPC bool
 	// Careless callers of joined calls hang up, get replies that are cut short, call again, and let their tickets be seen.

@@ -29,13 +29,18 @@ type application struct {
 	habits
 	name, driver string
 	db           *sql.DB
+	record       *recorder
 	events       *publisher // if it has an outbox
+}
+
+func insertion(run string) string {
+	return fmt.Sprintf("INSERT INTO ledger VALUES ('%s', '%s')", keelwright.ID{}, run)
 }
 
 // book makes one entry in the ledger, and returns it.
 func (a application) book(ctx context.Context, payload []byte) (string, error) {
 	text := runOf(payload, a.name)
-	insert := fmt.Sprintf("INSERT INTO ledger VALUES ('%s', '%s')", keelwright.ID{}, text)
+	insert := insertion(text)
 	if a.Seats && rand.N(3) == 0 {
 		if err := a.sellSeat(ctx); err != nil {
 			return "", err
@@ -62,7 +67,7 @@ func (a application) book(ctx context.Context, payload []byte) (string, error) {
 
 // serveJoined answers such calls until the process ends.
 func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.Service, st sqlStore) (err error) {
-	app := application{habits: h, name: w.record.node, driver: st.driver, db: st.WorkStore.(interface {
+	app := application{habits: h, record: w.record, name: w.record.node, driver: st.driver, db: st.WorkStore.(interface {
 		DB(*keelwright.Service) *sql.DB
 	}).DB(service)}
 	if h.Events {
@@ -81,6 +86,10 @@ func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.
 	}
 	routes := kwhttp.Install(&http.Server{Handler: http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) {
 		payload, err := io.ReadAll(req.Body)
+		if err == nil && h.Halfway && rand.N(8) == 0 {
+			app.stopHalfway(rw, req, payload)
+			return
+		}
 		var text string
 		if err == nil {
 			err = kwhttp.Join(req, func(ctx context.Context) (err error) {

@@ -26,13 +26,13 @@ const (
 	appSuffix = "-app"
 )
 
-// Each such service is named for its folder under sdk.
+// Each such service is named for its folder under sdk, and for its server. Under gunicorn it is two processes on one agent.
 var inLibraries = settings{
-	Rate:   200, // scenarios still fail at this rate; see lang-12 in journal/bugs
-	Stores: map[string]string{"java": library, "python": library, "python-asgi": library, "typescript": library},
-	Agents: []string{"java", "python", "python-asgi", "typescript"},
+	Rate:   200,
+	Stores: map[string]string{"java": library, "python-gunicorn": library, "python-asgi": library, "typescript": library},
+	Agents: []string{"java", "python-gunicorn", "python-asgi", "typescript"},
 	MustSee: []string{
-		"committed by java", "committed by python", "committed by python-asgi", "committed by typescript",
+		"committed by java", "committed by python-gunicorn", "committed by python-asgi", "committed by typescript",
 		"keys repeated", "writes read", "unknown and then settled", "locks seen",
 	},
 }
@@ -42,7 +42,13 @@ var libraryScenarios = []scenario{
 	{"libraries-agents", inLibraries.seeing("recoveries"), hurtEach(agentSuffix)},
 	{"libraries-databases", inLibraries.seeing("recoveries"), hurtDatabases},
 	{"libraries-chaos", inLibraries, chaos},
+	{"libraries-heedless", heedlessly(inLibraries), chaos},
 	{"libraries-bad-disk-and-blackout", inLibraries, badDiskAndBlackout},
+}
+
+func heedlessly(s settings) settings {
+	s.Habits.Heedless = true
+	return s
 }
 
 func (s settings) seeing(counts ...string) settings {
@@ -105,6 +111,7 @@ func (r *rig) launchApp(service string) *process {
 	}
 	language, variant, _ := strings.Cut(service, "-")
 	cmd := exec.Command(filepath.Join(dir, language, "conformance-app"), "./"+socketOf(service), fmt.Sprint(r.Ports[service]))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that a signal reaches its workers too
 	p := r.spawn(service+appSuffix, false, cmd, "INTERFACE="+variant, "KEELWRIGHT_TEST_DATABASE="+postgreSQL.source(home(r.dir, service)))
 	go func() {
 		for ; !p.exited(); time.Sleep(50 * time.Millisecond) {

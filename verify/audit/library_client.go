@@ -109,7 +109,11 @@ func (s settings) libraryRequest(booking, call, at string) (request map[string]a
 		case rand.N(2) == 0:
 			steps = append(steps, action{"do": "step", "service": service, "script": script})
 		default:
-			steps = append(steps, action{"do": "call", "service": service, "url": "http://" + s.appAddress(service) + "/script", "script": script})
+			joined := action{"do": "call", "service": service, "url": "http://" + s.appAddress(service) + "/script", "script": script}
+			if s.Habits.Heedless { // its handler's failure must abort the try all the same
+				joined = action{"do": "try", "script": scriptOf(joined)}
+			}
+			steps = append(steps, joined)
 		}
 	}
 	if op == "run" {

@@ -54,7 +54,7 @@ func (r *rig) noteWarnings() {
 	}
 }
 
-// allowForLostWrites asks less of an outcome that was told before every disk lost its last writes, if no witness of it was in reach.
+// allowForLostWrites asks less of an outcome that was told before every disk lost its last writes, if no service had it on disk.
 // If a service had learned it and it changed, an acceptor must have named it in a warning. Those, and the other changes, are counted.
 func (c *checker) allowForLostWrites(events []event, byID map[string]*transaction) {
 	var lostAt time.Duration
@@ -91,22 +91,11 @@ func (c *checker) allowForLostWrites(events []event, byID map[string]*transactio
 	}
 }
 
-// leftNoWitness reports whether a transaction's outcome was told before the loss, and none of the services that had it
-// on disk could talk to the acceptors from a second after those were back until somebody was told the opposite.
+// leftNoWitness reports whether a transaction's outcome was told before the loss, and no service had it on disk.
 func (c *checker) leftNoWitness(tx *transaction, lostAt time.Duration) bool {
 	told := slices.DeleteFunc(slices.Clone(tx.events), func(e event) bool { return !e.isOutcome() })
-	if told[0].At > lostAt {
-		return false
-	}
-	var back time.Duration
-	var acceptors []string
-	for _, m := range c.groups[0] {
-		back, acceptors = max(back, c.nextBoot(m.name, lostAt)), append(acceptors, m.name)
-	}
-	change := told[slices.IndexFunc(told, func(e event) bool { return e.Result != tx.outcome })]
-	fs := c.during(min(back, change.At-restartTime)+restartTime, change.At)
-	return !slices.ContainsFunc(told, func(e event) bool {
-		return e.Kind == released && e.Result == tx.outcome && c.syncedBetween(e.Node, e.At, lostAt) && fs.talkToAll(e.Node, acceptors)
+	return told[0].At <= lostAt && !slices.ContainsFunc(told, func(e event) bool {
+		return e.Kind == released && e.Result == tx.outcome && c.syncedBetween(e.Node, e.At, lostAt)
 	})
 }
 

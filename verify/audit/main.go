@@ -68,6 +68,9 @@ func playRole() error {
 	if name == hypervisor {
 		return keepImage()
 	}
+	if service, ok := strings.CutSuffix(name, straySuffix); ok {
+		return serveAstray(ctx, s, service, newRecorder(".", name))
+	}
 	if service, ok := s.serviceOf(name); ok {
 		return serve(ctx, s, name, newRecorder(".", service))
 	}

@@ -100,7 +100,7 @@ func (r *rig) awaitSlack() {
 }
 
 func (r *rig) await(what string, done func() bool) {
-	for start := now(); !done(); time.Sleep(100 * time.Millisecond) {
+	for start := now(); !done(); r.wait(100 * time.Millisecond) {
 		if now()-start > patience {
 			panic(abandon{fmt.Errorf("waited %v for %s", patience, what)})
 		}

@@ -35,7 +35,13 @@ func (p *process) exited() bool {
 }
 
 // signal ignores a process that has already ended, since that is reported where it is reaped.
-func (p *process) signal(s syscall.Signal) { p.cmd.Process.Signal(s) }
+func (p *process) signal(s syscall.Signal) {
+	if p.cmd.SysProcAttr.Setpgid && !p.exited() {
+		syscall.Kill(-p.cmd.Process.Pid, s)
+	} else {
+		p.cmd.Process.Signal(s)
+	}
+}
 
 // freeze returns once every thread has stopped.
 func (p *process) freeze() {

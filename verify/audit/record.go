@@ -80,7 +80,10 @@ const (
 	opened   kind = "opened"    // the process Peer began Work in its store
 	closed   kind = "closed"    // Work has been discarded, or is about to be prepared
 
+	meddled kind = "meddled" // a process of another cluster gave the part Text the outcome Result
+
 	// About joined calls.
+	halted    kind = "halted"    // the run Text is one that may not commit, in the way that Cause names
 	replayed  kind = "replayed"  // a used ticket was sent to Service again, and got the status Count
 	added     kind = "added"     // the run Text is about to add its event
 	published kind = "published" // the broker has that event, with the key Work and the id Call
@@ -92,35 +95,37 @@ const (
 	counted   kind = "counted" // the sailing Text has sold Count slots, and has Left
 
 	// From the rig.
-	joined    kind = "joined"     // Node is an acceptor of Group
-	retired   kind = "retired"    // Node's group has handed over
-	down      kind = "down"       // Node was killed or paused
-	up        kind = "up"         // Node was started or resumed
-	cut       kind = "cut"        // what Node sends to Peer is lost
-	mended    kind = "mended"     // and no longer
-	stuck     kind = "stuck"      // Node's Prepare hangs, or it takes no new work
-	unstuck   kind = "unstuck"    // and no longer
-	booted    kind = "booted"     // a new process has taken Node's place
-	diskLost  kind = "disk-lost"  // Node came back with a disk that is Text
-	storeLost kind = "store-lost" // Node's store has gone back to how it was at Since
-	caughtUp  kind = "caught-up"  // the documents allow the next bad disk
-	drained   kind = "drained"    // Node, a service, was asked to stop at Since, and has
-	forced    kind = "forced"     // force gave Tx the outcome Result, or was refused
-	revoked   kind = "revoked"    // Node's credential has been shut out
-	broke     kind = "broke"      // something failed that a document says will not
-	slowSync  kind = "slow-sync"  // the rig's own fsync took long
-	slowWake  kind = "slow-wake"  // its own timer came late
-	sampled   kind = "sampled"    // how starved the processes were since the last sample
-	flooded   kind = "flooded"    // Node was told to submit thousands at once
-	direct    kind = "direct"     // status showed Count outcomes accepted on the four-hop path
-	reached   kind = "reached"    // the metrics showed what Text names
-	allOld    kind = "all-old"    // every acceptor has lost its last writes
-	warned    kind = "warned"     // Node's log has a warning or an error about the transaction Text
-	unsafe    kind = "unsafe"     // Node's database has not synced its commits since Since
-	diverted  kind = "diverted"   // one group of two has been without a majority since Since
-	jumped    kind = "jumped"     // Node's clocks moved
-	leaked    kind = "leaked"     // Text says what was found where
-	noted     kind = "noted"
+	joined     kind = "joined"      // Node is an acceptor of Group
+	retired    kind = "retired"     // Node's group has handed over
+	down       kind = "down"        // Node was killed or paused
+	up         kind = "up"          // Node was started or resumed
+	cut        kind = "cut"         // what Node sends to Peer is lost
+	mended     kind = "mended"      // and no longer
+	stuck      kind = "stuck"       // Node's Prepare hangs, or it takes no new work
+	unstuck    kind = "unstuck"     // and no longer
+	booted     kind = "booted"      // a new process has taken Node's place
+	diskLost   kind = "disk-lost"   // Node came back with a disk that is Text
+	storeLost  kind = "store-lost"  // Node's store has gone back to how it was at Since
+	turnedAway kind = "turned-away" // a process of the service Node stopped, and asked for an operator's word
+	admitted   kind = "admitted"    // and the operator has given it
+	caughtUp   kind = "caught-up"   // the documents allow the next bad disk
+	drained    kind = "drained"     // Node, a service, was asked to stop at Since, and has
+	forced     kind = "forced"      // force gave Tx the outcome Result, or was refused
+	revoked    kind = "revoked"     // Node's credential has been shut out
+	broke      kind = "broke"       // something failed that a document says will not
+	slowSync   kind = "slow-sync"   // the rig's own fsync took long
+	slowWake   kind = "slow-wake"   // its own timer came late
+	sampled    kind = "sampled"     // how starved the processes were since the last sample
+	flooded    kind = "flooded"     // Node was told to submit thousands at once
+	direct     kind = "direct"      // status showed Count outcomes accepted on the four-hop path
+	reached    kind = "reached"     // the metrics showed what Text names
+	allOld     kind = "all-old"     // every acceptor has lost its last writes
+	warned     kind = "warned"      // Node's log has a warning or an error about the transaction Text
+	unsafe     kind = "unsafe"      // Node's database has not synced its commits since Since
+	diverted   kind = "diverted"    // one group of two has been without a majority since Since
+	jumped     kind = "jumped"      // Node's clocks moved
+	leaked     kind = "leaked"      // Text says what was found where
+	noted      kind = "noted"
 )
 
 // Results, as the documents name them.

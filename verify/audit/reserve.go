@@ -123,14 +123,18 @@ func (r *rig) takeStock(service, source string) error {
 	return rows.Err()
 }
 
-// crashServer ends a service's database without a checkpoint, and starts it again after meanwhile.
-func (r *rig) crashServer(service string, meanwhile func()) {
-	since := now()
-	if r.Stores[service] == "mariadb" { // which would take SIGQUIT for a polite request
+func (r *rig) endServer(service string, d database) {
+	if d.driver == "mysql" { // which would take SIGQUIT for a polite request
 		r.kill(service + "-server")
 	} else {
 		r.crash(service + "-server")
 	}
+}
+
+// crashServer ends a service's database without a checkpoint, and starts it again after meanwhile.
+func (r *rig) crashServer(service string, meanwhile func()) {
+	since := now()
+	r.endServer(service, databases[r.Stores[service]])
 	r.record.add(event{Kind: down, Node: service, Since: since})
 	meanwhile()
 	since = now()

@@ -5,11 +5,9 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +32,12 @@ var restoreScenarios = []scenario{
 	{"restored-store-and-groups", settings{MustSee: []string{forgottenParts, "parts restored"}}, restoredAfterRetirement},
 	{"doubled-store-and-groups", settings{}, twinOutlastsDisks},
 	{"copied-store", withBookings, twoStores(oldCopy)},
+	{"last-commits-lost", settings{MustSee: []string{lossesRefused}}, lastCommitsLost},
+	{"last-commits-lost-5", settings{Acceptors: 5, MustSee: []string{lossesRefused}}, lastCommitsLost},
+	{"agent-last-commits-lost", throughAgents.seeing(lossesRefused), lastCommitsLost},
+	{"sql-lagging-standby", settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "yard": "embedded"}, MustSee: []string{lossesRefused}}, laggingStandbys},
+	{"other-cluster", settings{}.seeing(straysRefused, "parts restored"), otherCluster},
+	{"sql-other-cluster", onDatabases.seeing(straysRefused, "parts restored"), otherCluster},
 }
 
 // What takes a store's place, or stands beside it.
@@ -76,7 +80,6 @@ func (r *rig) backUp(service, how string) (restore func()) {
 				r.startCopy(backup)
 				r.pointAt(service, backup)
 				r.record.add(loss)
-				r.raiseGeneration(service)
 			}
 		}
 		r.copyStore(service, backups)
@@ -85,26 +88,8 @@ func (r *rig) backUp(service, how string) (restore func()) {
 		must(os.RemoveAll(files))
 		if how == oldCopy {
 			must(os.Rename(filepath.Join(r.dir, backups, filepath.Base(files)), files))
-			r.raiseGeneration(service)
 		}
 		r.record.add(loss)
-	}
-}
-
-// raiseGeneration is the operator's word that a restored store is to be served.
-func (r *rig) raiseGeneration(service string) {
-	const setting = "KEELWRIGHT_STORE_GENERATION=%d"
-	var generation int
-	_, _ = fmt.Sscanf(r.environment[service], setting, &generation)
-	for process, served := range r.participants() {
-		if served == service {
-			r.environment[process] = fmt.Sprintf(setting, generation+1)
-			if agent := process + agentSuffix; r.processes[agent] != nil {
-				r.environment[agent] = r.environment[process]
-				r.kill(agent)
-				r.start(agent)
-			}
-		}
 	}
 }
 
@@ -134,9 +119,6 @@ func storesGoBack(how string) func(*rig) {
 			r.mend()
 			restore()
 			r.start(slices.Concat(restarted, healthy)...)
-			if how == noCopy {
-				r.admitNewStore(service)
-			}
 			r.start(service, stranger)
 			r.sleep(7, 8)
 			r.start(away...)
@@ -175,25 +157,6 @@ func (c *client) awaitParts(events []event) {
 		}
 	}
 	must(calls.Wait())
-}
-
-// admitNewStore starts a service on a store that the acceptors do not know. If that is turned away,
-// it does as the error says, so that the next start will be let in.
-func (r *rig) admitNewStore(service string) {
-	since := now()
-	p := r.launch(service, true)
-	select {
-	case <-time.After(goodSpell):
-		p.mayExit.Store(false)
-	case <-p.done:
-		r.record.add(event{Kind: down, Node: service, Since: since})
-		advice := regexp.MustCompile(`KEELWRIGHT_STORE_GENERATION=\d+`).FindAllString(r.log(service), -1)
-		if advice == nil {
-			panic(abandon{fmt.Errorf("%s stopped on an empty store, and did not say what to do: %v", service, p.err)})
-		}
-		r.environment[service] = advice[len(advice)-1]
-		r.record.add(event{Kind: reached, Text: "new stores turned away", Count: 1})
-	}
 }
 
 // restoredInCalm restores two stores and hurts nothing else, so that they have dropped their fences by the time that their parts are awaited.

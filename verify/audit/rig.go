@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -80,6 +81,7 @@ type rig struct {
 	links              map[string]*link   // by replica
 	standbys           map[string]standby // by service
 	book               *lockBook
+	refusals           chan refusal // which wait for the operator
 
 	mu        sync.Mutex
 	processes map[string]*process
@@ -108,6 +110,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		current:     map[string]bool{inspector: true},
 		processes:   map[string]*process{},
 		environment: map[string]string{},
+		refusals:    make(chan refusal, 64),
 		links:       map[string]*link{},
 		standbys:    map[string]standby{},
 	}
@@ -191,7 +194,7 @@ func (r *rig) windDown() {
 	r.start(r.everybody()...)
 	r.sleep(2, 2)
 	r.stop(append(r.clients, stranger)...)
-	time.Sleep(goodSpell)
+	r.wait(goodSpell)
 	if r.Weather.Delay > 0 {
 		r.countDirect()
 	}
@@ -289,6 +292,8 @@ func (r *rig) spawn(name string, mayExit bool, cmd *exec.Cmd, env ...string) *pr
 	log, err := os.OpenFile(filepath.Join(r.dir, "logs", name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o666)
 	must(err)
 	defer log.Close()
+	logged, err := log.Seek(0, io.SeekEnd)
+	must(err)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = r.dir, log, log
 	cmd.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=2"}, env)
 	if setting, ok := r.environment[name]; ok {
@@ -305,7 +310,7 @@ func (r *rig) spawn(name string, mayExit bool, cmd *exec.Cmd, env ...string) *pr
 	go func() {
 		p.err = cmd.Wait()
 		p.ended = now()
-		if !p.mayExit.Load() {
+		if !p.mayExit.Load() && !r.noteRefusal(p, r.log(name)[logged:]) {
 			r.record.add(event{Kind: broke, Node: name, Text: fmt.Sprint("exited by itself: ", p.err)})
 		}
 		close(p.done)
@@ -355,12 +360,17 @@ func (r *rig) stop(names ...string) {
 }
 
 func (r *rig) reap(name string, patience time.Duration) {
-	select {
-	case <-r.processes[name].done:
-		if err := r.processes[name].err; err != nil {
-			r.record.add(event{Kind: broke, Node: name, Text: fmt.Sprint("ended with ", err)})
+	for p, late := r.processes[name], time.After(patience); ; {
+		select {
+		case <-p.done:
+			if p.err != nil {
+				r.record.add(event{Kind: broke, Node: name, Text: fmt.Sprint("ended with ", p.err)})
+			}
+			return
+		case refused := <-r.refusals:
+			r.admit(refused)
+		case <-late:
+			panic(abandon{fmt.Errorf("%s had not ended after %v", name, patience)})
 		}
-	case <-time.After(patience):
-		panic(abandon{fmt.Errorf("%s had not ended after %v", name, patience)})
 	}
 }

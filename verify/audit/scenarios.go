@@ -54,6 +54,8 @@ var scenarios = slices.Concat(libraryScenarios, loadScenarios, hardScenarios, up
 	{"slack", settings{}, slack(0)},
 	{"slack-after-5s", settings{}, slack(5)},
 	{"blackout", settings{}, blackout},
+	{"blackout-and-late", settings{}.seeing(excusedSilence), blackoutAndLate},
+	{"blackout-and-late-5", settings{Acceptors: 5}.seeing(excusedSilence), blackoutAndLate},
 	{"sql-chaos", onDatabases, chaos},
 	{"sql-restarts", onDatabases, restarts},
 	{"agent-chaos", throughAgents, chaos},
@@ -184,6 +186,30 @@ func majority(r *rig) {
 
 // blackout kills every process at once, and brings back a bare majority.
 func blackout(r *rig) { lightsOut(r, r.shuffled(r.acceptors)) }
+
+// blackoutAndLate keeps a service down after every acceptor has restarted, which may hold up what was not saved, until it is back.
+// It first does so after each has restarted in turn, and after only F have, which may hold up nothing.
+func blackoutAndLate(r *rig) {
+	a, s := r.shuffled(r.acceptors), r.shuffled(r.services())
+	r.killHolding(s[0], s[1])
+	for _, name := range a {
+		r.kill(name)
+		r.start(name)
+		r.awaitSlack()
+	}
+	r.sleep(6, 7)
+	for i, victims := range [][]string{a[:r.Acceptors/2], a, r.everybody()} {
+		r.start(s...)
+		r.awaitSlack()
+		r.sleep(6, 7)
+		r.jam(s[i+1])
+		r.sleep(0.2, 0.3)
+		r.kill(append([]string{s[i+1]}, victims...)...)
+		r.record.add(event{Kind: unstuck, Node: s[i+1], Since: now()})
+		r.start(slices.DeleteFunc(r.everybody(), func(name string) bool { return name == s[i+1] })...)
+		r.sleep(7, 8)
+	}
+}
 
 func lightsOut(r *rig, a []string) {
 	r.kill(r.everybody()...)

@@ -185,7 +185,7 @@ func (w *watched) finish(ctx context.Context, part keelwright.Part, outcome stri
 
 func (w *watched) finished(part keelwright.Part, outcome string, since time.Duration, err error) error {
 	if err != nil {
-		if errors.Is(err, keelwright.ErrLost) {
+		if errors.Is(err, keelwright.ErrLost) && !isTwin(w.process) { // a copy does lack its original's later parts
 			w.record.add(event{Kind: lostPart, Tx: part.Tx.String()})
 		}
 		return err

@@ -6,6 +6,8 @@ package main
 var sqlScenarios = []scenario{
 	{"joined-careless", joinedWith(habits{Careless: true}).seeing("calls made again", "tickets replayed"), chaos},
 	{"joined-grpc", joinedWith(habits{Careless: true, GRPC: true}).seeing("calls made again"), chaos},
+	{"joined-halfway", joinedWith(habits{Halfway: true}).seeing(haltedInEveryWay()...), chaos},
+	{"joined-grpc-halfway", joinedWith(habits{Halfway: true, GRPC: true}).seeing(haltedBy(handlerFailed), haltedBy(handlerPanicked)), chaos},
 	{"joined-events", replicas(joinedWith(habits{Events: true})).seeing("events published"), relaysFail},
 	{"joined-locks", joinedWith(habits{Seats: true}).seeing("sailings sold out"), blackout},
 	{"sql-unplugged", linked(replicas(withSQLBookings)), replicasLoseDatabases},

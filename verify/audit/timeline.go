@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -31,6 +32,7 @@ type outage struct {
 type member struct {
 	name            string
 	joined, retired time.Duration
+	firstBoot       time.Duration // which is no restart
 	boots, losses   []time.Duration
 }
 
@@ -67,7 +69,7 @@ func newTimeline(events []event) *timeline {
 			members[e.Node].retired = e.At
 		case booted:
 			if m := members[e.Node]; m != nil {
-				m.boots = append(m.boots, e.At)
+				m.boots, m.firstBoot = append(m.boots, e.At), cmp.Or(m.firstBoot, e.At)
 			}
 		case diskLost:
 			members[e.Node].losses = append(members[e.Node].losses, e.At)
@@ -118,6 +120,7 @@ type need struct {
 	noFirst   bool          // the caller gave only an id, and the service that it names does not exist
 
 	wholeGroup bool // a store has contradicted the acceptors
+	unsaved    bool // nobody has been told the outcome, so after a majority's restart every service must be heard
 }
 
 // due returns when P4 falls due for a wait that began at from.
@@ -183,7 +186,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				present++
 			}
 		}
-		if n.fewest && len(names) == len(group) {
+		if n.fewest && len(names) == len(group) && !(n.unsaved && tl.majorityRestarted(group, n.minted, start+goodSpell)) {
 			wanted = 0
 		} else if n.fewest && !restarted && (n.first == "" || fs.talkToAll(n.first, names)) {
 			wanted = 1
@@ -193,6 +196,19 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 		}
 	}
 	return false
+}
+
+// majorityRestarted reports whether most of a group restarted in the stretch, before it had caught up with the first restart.
+func (tl *timeline) majorityRestarted(group []*member, from, to time.Duration) bool {
+	var restarts []time.Duration // each member's first
+	for _, m := range group {
+		if i := slices.IndexFunc(m.boots, func(t time.Duration) bool { return t != m.firstBoot && from < t+restartTime && t < to }); i >= 0 {
+			restarts = append(restarts, m.boots[i])
+		}
+	}
+	slices.Sort(restarts)
+	return len(restarts) > len(group)/2 &&
+		!slices.ContainsFunc(tl.catchUps, func(t time.Duration) bool { return max(from, restarts[0]) < t && t < restarts[len(group)/2] })
 }
 
 // hasDisk reports whether the member has kept its disk since a given time, or caught up.

@@ -15,11 +15,28 @@ import (
 // The vandal is a client with a credential of its own, which looks up ids that it has invented.
 // Nothing is promised to it, and the record excuses nothing on its account.
 const (
-	vandal        = "vandal"
-	vandalProfile = "vandal.toml"
-	vandalRate    = 4000 // lookups a second
-	inventedMark  = 0xbad1dbad1dbad1d0
+	vandal       = "vandal"
+	vandalRate   = 4000 // lookups a second
+	inventedMark = 0xbad1dbad1dbad1d0
 )
+
+// The snoop is a client of another name, which tries the keys under which others have committed.
+const snoop = "snoop"
+
+func ownProfile(client string) string { return client + ".toml" }
+
+func (r *rig) startWithOwnProfile(client string) {
+	r.mustRun("issue", "client", client, "--any-service", "--authority", "cluster/authority.toml", "--out", ownProfile(client))
+	r.start(client)
+}
+
+// snooping has the snoop at work while every other process restarts.
+func snooping(r *rig) {
+	r.startWithOwnProfile(snoop)
+	r.sleep(4, 5)
+	restarts(r)
+	r.stop(snoop)
+}
 
 // invented reports whether an id is the vandal's, by the mark with which its digest begins.
 func invented(id string) bool {
@@ -54,8 +71,7 @@ func (c *client) vandalize(ctx context.Context) {
 
 // vandalism lets the vandal loose with all well, with F acceptors away, and through a restart.
 func vandalism(r *rig) {
-	r.mustRun("issue", "client", vandal, "--any-service", "--authority", "cluster/authority.toml", "--out", vandalProfile)
-	r.start(vandal)
+	r.startWithOwnProfile(vandal)
 	r.sleep(25, 26)
 	pivot := r.anyOf(r.acceptors)
 	away, _ := r.around(pivot)

@@ -21,7 +21,10 @@ const (
 	// longestStall leaves a transaction time to get through within the second that it waits.
 	longestStall = 700 * time.Millisecond
 	// excusedTypos counts the calls that would have broken a rule if their first service had existed.
-	excusedTypos = "lookups that waited for a service that does not exist"
+	excusedTypos    = "lookups that waited for a service that does not exist"
+	unansweredTypos = "lookups for a service that does not exist, after a majority restarted"
+	// excusedSilence counts the waits that would have been needless if no majority had restarted.
+	excusedSilence = "waits for a service after a majority restarted"
 )
 
 // epochOf drops the digest from an id.
@@ -58,6 +61,10 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	if e.At-from < time.Second {
 		return // not worth working out
 	}
+	if c.mayNeverKnow(tx, e) {
+		c.counts[unansweredTypos]++
+		return
+	}
 	n := need{asker: e.Node, services: tx.services(), minted: c.minted(tx)}
 	n = c.allowForContradiction(tx, from, e.At, n)
 	strictly := c.waited(from, e.At, n)
@@ -84,6 +91,20 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	c.fail(ruleFor(tx, answered), tx.Tx, "%s %s %s after %v, the last %v with a majority%s", e.Node, e.Kind, e.Result, e.At-from, wait, c.machineDuring(e.At-wait, e.At))
 }
 
+// mayNeverKnow reports a lookup that got no answer, of an id whose first service does not exist, when a majority had
+// restarted before anybody was told the outcome. The acceptors cannot tell that service from one whose name they have lost.
+func (c *checker) mayNeverKnow(tx *transaction, e event) bool {
+	if e.Result != unknown || tx.Service != noSuchService || !c.gaveOnlyID(tx, e) || c.savedAt(tx, e.Since) < e.Since {
+		return false
+	}
+	for _, group := range c.groups {
+		if c.majorityRestarted(group, c.minted(tx), e.At) {
+			return true
+		}
+	}
+	return false
+}
+
 // ruleFor keeps the waits for a service that does not exist apart, so that they hide no others.
 func ruleFor(tx *transaction, rule string) string {
 	if tx.Service == noSuchService {
@@ -95,9 +116,53 @@ func ruleFor(tx *transaction, rule string) string {
 // checkNeedless holds a wait that P4 allows, because a service is out, to the guarantees' list of
 // the cases in which Keelwright waits.
 func (c *checker) checkNeedless(tx *transaction, what string, from, to time.Duration, n need) {
-	if wait := c.waited(from, to, withFewest(n)); wait > goodSpell {
+	n = withFewest(n)
+	wait := c.waited(from, to, n)
+	if wait > goodSpell && tx.Service != noSuchService {
+		unsaved := n
+		unsaved.unsaved = true
+		if wait = max(c.waited(from, to, unsaved), c.waited(max(from, c.savedAt(tx, to)), to, n)); wait <= goodSpell {
+			c.counts[excusedSilence]++
+		}
+	}
+	if wait > goodSpell {
 		c.fail(ruleFor(tx, noNeedlessWait), tx.Tx, "%s %s after %v, the last %v with a quorum%s", n.asker, what, to-from, wait, c.machineDuring(to-wait, to))
 	}
+}
+
+// savedAt returns when somebody was first told an outcome that most disks still had at the given time, or else that time.
+func (c *checker) savedAt(tx *transaction, by time.Duration) time.Duration {
+	for _, e := range tx.events {
+		if e.At < by && e.isOutcome() && !c.majorityLost(e.At, by) {
+			return e.At
+		}
+	}
+	return by
+}
+
+// whyHeld names the cause of a lock that lasted over five seconds, by taking P4's conditions one at a time.
+func (c *checker) whyHeld(tx *transaction, service string, from, to time.Duration) string {
+	all := need{asker: service, services: tx.services(), minted: c.minted(tx)}
+	metWith := func(n need) bool { return c.waited(from, to, n) > goodSpell }
+	unsaved := withFewest(all)
+	unsaved.unsaved = true
+	switch {
+	case !metWith(need{minted: forever - restartTime}):
+		return "with no majority"
+	case !metWith(need{minted: all.minted}):
+		return "with most disks lost"
+	case !metWith(need{asker: service, minted: all.minted}):
+		return "with its own service out"
+	case !metWith(all) && !metWith(withFewest(all)):
+		return "with another service and an acceptor out"
+	case !metWith(all) && !metWith(unsaved):
+		return "with another service out after a majority restarted"
+	case c.contradicted(tx, to):
+		return "after a store contradicted itself"
+	case !metWith(all):
+		return "with another service out"
+	}
+	return "for no cause that is allowed"
 }
 
 // withFewest asks for no more services than a quorum takes, and only for ones that exist.
