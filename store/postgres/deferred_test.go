@@ -325,19 +325,32 @@ func TestANewDeferredTriggerDoesNotRunWithoutItsSettings(t *testing.T) {
 	}
 }
 
-// The driver cancels a statement whose context has ended. The trigger would catch that, and the part would be held without its write.
+// The driver cancels a statement whose context has ended, or whose connection has broken. The trigger would catch that, and the part would be held without its write.
 func TestNothingIsHeldAfterAVoteIsGivenUpInADeferredTrigger(t *testing.T) {
-	db, release := withBusyRow(t)
-	store, req := open(t, db.DSN, runPayload, postgres.WithLockTimeout(time.Hour)), sqltest.Request(1, `INSERT INTO sales VALUES ($1)`)
-	ctx, cancel := context.WithCancel(t.Context())
-	vote := sqltest.Go(func() error { return store.Prepare(ctx, req) })
-	awaitWaiters(t, db, 1)
-	if cancel(); <-vote == nil {
-		t.Error("it voted prepared")
+	for _, isBroken := range []bool{false, true} {
+		db, release := withBusyRow(t)
+		proxy, dsn := db.Proxy()
+		store, req := open(t, dsn, runPayload, postgres.WithLockTimeout(time.Hour)), sqltest.Request(1, `INSERT INTO sales VALUES ($1)`)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		caught := proxy.Catch(dialect.Prepare)
+		vote := sqltest.Go(func() error { return store.Prepare(ctx, req) })
+		prepare := <-caught
+		prepare.Deliver()
+		if awaitWaiters(t, db, 1); isBroken {
+			prepare.HangUp()
+			time.Sleep(300 * time.Millisecond) // for a cancel to arrive
+		} else {
+			cancel()
+			awaitWaiters(t, db, 0)
+		}
+		if <-vote == nil {
+			t.Error("it voted prepared")
+		}
+		sqltest.Check(t, release())
+		store = open(t, db.DSN, runPayload) // which does not wait for a part that is held
+		sqltest.Eventually(t, "some attempt is held", func() bool { return store.Prepare(t.Context(), req) == nil })
+		sqltest.Check(t, store.Commit(t.Context(), req.Part))
+		db.WantTotal(1)
 	}
-	awaitWaiters(t, db, 0)
-	sqltest.Check(t, release())
-	sqltest.Eventually(t, "another attempt is held", func() bool { return store.Prepare(t.Context(), req) == nil })
-	sqltest.Check(t, store.Commit(t.Context(), req.Part))
-	db.WantTotal(1)
 }
