@@ -343,6 +343,16 @@ class Connections(Case):
         self.assertTrue(hanging.wait(60))
         self.assertEqual(value(app, "SELECT 2"), 2)
 
+    def test_a_connection_that_comes_too_late_goes_back_unharmed(self) -> None:
+        app = Process(self, max_size=1)
+        with app.pool.connection() as held:
+            self.assertRaises(keelwright.KeelwrightError, app.kw.run, lambda tx: app.write(tx, "a"), timeout=0.5)
+            loans = app.kw._link(10).loans
+            while not all(loan.over for loan in loans.copy().values()):  # type: ignore[attr-defined]
+                time.sleep(0.01)
+            pid = held.info.backend_pid
+        self.assertEqual(value(app, "SELECT pg_backend_pid()"), pid)
+
     def test_reading_rows_does_not_hand_the_interpreter_to_another_thread(self) -> None:
         """Under load each handover goes to another core, and a threaded application then collapses."""
         turns: list[None] = []

@@ -97,6 +97,8 @@ class Loan:
     async def _serve(self) -> None:
         try:
             async with self._checkout() as conn, AsyncExitStack() as stack:
+                if self.over:  # the agent has stopped waiting. To close a connection that it never used would starve a busy pool further.
+                    return
                 stack.push_async_callback(self._restore, conn, conn.autocommit, conn.prepare_threshold)
                 self._twin, self.autocommit = os.dup(conn.fileno()), conn.autocommit
                 await _set_autocommit(conn, True)  # so that only the agent begins and ends transactions
