@@ -102,6 +102,7 @@ refusal is instead where the loss is: at a promoted standby that lacks something
   spent the word. It now has the generation in which its writer was accepted.
 - **Commits of every ballot were listed.** In the audit's `restored-store`, lookups had the lost commits accepted again after the operator's word, and the service's next plain restart
   was refused. The simulator had allowed that, by an excuse written for it. Only ballot 0 counts now.
+- **A stale copy adopted the commits that it lacked,** and logged them as lost, though its original had them. The audit's `copied-store` showed it. The marks are now judged first.
 - **A new tag for the log's record of commits** would have made an acceptor that goes back to 28b0bb78 take its log for damaged. The record is an existing message, which that release passes over.
 
 ## What no design can do
