@@ -56,7 +56,7 @@ A mark rises once a second, so a store that lacks less than that has them all.
 
 **A process that starts** is shown the last 128 commits that each acceptor has accepted in ballot 0 for its services. The acceptor copies the id when it
 accepts, and rebuilds the list from the same records of its log. An accepted commit may have aborted after all. So a part that the store
-lacks is adopted, and it is the store's `Commit` that finds it lost. A process also asks when a replica dies, and asks an acceptor that was away when it returns.
+lacks is adopted, and counts as lost only if its outcome is a commit. A process also asks when a replica dies, and asks an acceptor that was away when it returns.
 
 **A process that runs** cannot use that list, since its own new commits would push the lost ones out. It asks about its own parts when it raises
 its mark. A database loses the end of its log, so a part stands for all that were prepared before it began. That does not hold across the
@@ -102,7 +102,7 @@ refusal is instead where the loss is: at a promoted standby that lacks something
   spent the word. It now has the generation in which its writer was accepted.
 - **Commits of every ballot were listed.** In the audit's `restored-store`, lookups had the lost commits accepted again after the operator's word, and the service's next plain restart
   was refused. The simulator had allowed that, by an excuse written for it. Only ballot 0 counts now.
-- **A stale copy adopted the commits that it lacked,** and logged them as lost, though its original had them. The audit's `copied-store` showed it. The marks are now judged first.
+- **A stale copy adopted the commits that it lacked,** and logged them as lost, though its original had them. The audit's `copied-store` showed it. The marks are now judged first, and a newcomer is refused without a call of `Commit`.
 - **A new tag for the log's record of commits** would have made an acceptor that goes back to 28b0bb78 take its log for damaged. The record is an existing message, which that release passes over.
 
 ## What no design can do
