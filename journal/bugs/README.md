@@ -75,8 +75,8 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [part-55](part-55-a-late-batch-was-cancelled.md) | A test's late batch was cancelled before it met the fence | fixed |
 | [part-60](part-60-the-last-turn-borrowed-a-goroutine.md) | A service's last turn could give its jobs to a goroutine that had left | fixed |
 | [part-61](part-61-an-update-outlived-an-abort.md) | The embedded store's `Update` committed at once inside a transaction | fixed |
-| [part-200](part-200-an-acknowledged-event-could-be-lost.md) | An acknowledged event could be lost | None |
-| [part-201](part-201-kafkapub-ignored-its-deadline.md) | The Kafka publisher ignored its deadline | None |
+| [part-200](part-200-an-acknowledged-event-could-be-lost.md) | An acknowledged event could be lost | fixed |
+| [part-201](part-201-kafkapub-ignored-its-deadline.md) | The Kafka publisher ignored its deadline | fixed |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
@@ -97,8 +97,8 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [ops-41](ops-41-a-reloaded-database-orphaned-parts.md) | In PostgreSQL, a database that was dumped and loaded under a running service lost its parts at the next crash | fixed |
 | [ops-42](ops-42-a-refused-store-gained-a-table.md) | In MariaDB, a store of another format gained a table before it was refused | fixed |
 | [ops-43](ops-43-a-dump-stopped-the-service.md) | In MariaDB, a dump with the default options stopped the service | fixed |
-| [ops-200](ops-200-readiness-ignored-missing-lists.md) | Readiness ignored missing lists | None |
-| [ops-201](ops-201-earlier-stores-could-not-be-upgraded.md) | The stores of earlier builds could not be upgraded | None |
+| [ops-200](ops-200-readiness-ignored-missing-lists.md) | Readiness ignored missing lists | fixed |
+| [ops-201](ops-201-earlier-stores-could-not-be-upgraded.md) | The stores of earlier builds could not be upgraded | fixed |
 | [disk-1](disk-1-a-cluster-from-the-chart-kept-locks.md) | A cluster from the Helm chart kept locks after one lost disk | fixed |
 | [disk-2](disk-2-a-pinned-log.md) | One waiting transaction stopped the log from being trimmed | fixed |
 | [disk-3](disk-3-a-restart-while-copying.md) | An acceptor that was restarted while copying lists never started again | fixed |
@@ -276,13 +276,13 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [sql-323](sql-323-a-trigger-in-a-private-schema.md) | In PostgreSQL, a deferred trigger in a private schema ran without its role and settings | fixed |
 | [sql-350](sql-350-a-restore-changed-an-enums-lock.md) | After a logical restore, the reservation store let a held row's key be taken, if it had an enum | fixed |
 | [sql-324](sql-324-a-trigger-failed-another-counters-parts.md) | In the reservation store, a trigger on one counter failed good parts | fixed |
-| [sql-400](sql-400-hidden-triggers.md) | In MariaDB, a hidden trigger's write survived an abort | None |
-| [sql-401](sql-401-the-catalog-obeyed-a-limit.md) | In MariaDB, the store read only part of the catalog | None |
-| [sql-402](sql-402-mysql-was-accepted.md) | MySQL was accepted, and is not safe | None |
-| [sql-403](sql-403-a-standby-with-a-filter.md) | A MariaDB standby with a replication filter could be promoted without its commits | None |
-| [sql-404](sql-404-safe-updates-stopped-the-service.md) | With sql_safe_updates, a MariaDB service never served | None |
-| [sql-405](sql-405-snapshot-isolation-failed-work.md) | With innodb_snapshot_isolation, joined work failed with error 1020 | None |
-| [sql-406](sql-406-repeats-of-one-key-were-slow.md) | Many repeats of one committed key were answered one at a time | None |
+| [sql-400](sql-400-hidden-triggers.md) | In MariaDB, a hidden trigger's write survived an abort | fixed |
+| [sql-401](sql-401-the-catalog-obeyed-a-limit.md) | In MariaDB, the store read only part of the catalog | fixed |
+| [sql-402](sql-402-mysql-was-accepted.md) | MySQL was accepted, and is not safe | fixed |
+| [sql-403](sql-403-a-standby-with-a-filter.md) | A MariaDB standby with a replication filter could be promoted without its commits | fixed |
+| [sql-404](sql-404-safe-updates-stopped-the-service.md) | With sql_safe_updates, a MariaDB service never served | fixed |
+| [sql-405](sql-405-snapshot-isolation-failed-work.md) | With innodb_snapshot_isolation, joined work failed with error 1020 | fixed |
+| [sql-406](sql-406-repeats-of-one-key-were-slow.md) | Many repeats of one committed key were answered one at a time | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |
