@@ -184,6 +184,7 @@ func TestChecker(t *testing.T) {
 		{name: "with all up, and one restarted", record: lateForZ + "11 a1 booted", want: noNeedlessWait},
 		{name: "with all up, and two restarted", record: lateForZ + "11 a1 booted; 11 a2 booted"},
 		{name: "one at a time", record: lateForZ + "11 a1 booted; 12 rig caught-up; 13 a2 booted", want: noNeedlessWait},
+		{name: "two, after one that was all but over", record: lateForZ + "9.5 a1 booted; 10.5 rig caught-up; 11 a1 booted; 11 a2 booted"},
 		{name: "or too late to matter", record: lateForZ + "11 a1 booted; 15.3 a2 booted", want: noNeedlessWait},
 		{name: "or before it began", record: lateForZ + "8.9 a1 booted; 11 a2 booted", want: noNeedlessWait},
 		{name: "or after it was saved", record: lateForZ + "10.5 c told aborted; 11 a1 booted; 11 a2 booted", want: noNeedlessWait},

@@ -99,7 +99,8 @@ func (s settings) libraryRequest(booking, call, at string) (request map[string]a
 	}
 	var ops, steps []action
 	for i, service := range services {
-		script := write(libraryRun{booking: booking, call: call, place: i, writes: len(services), service: service}, op == "run")
+		run := libraryRun{booking: booking, call: call, place: i, writes: len(services), service: service}
+		script := write(run, op == "run")
 		ops = append(ops, action{"service": service, "payload": script})
 		switch {
 		case service == at: // in the function's own database
@@ -110,7 +111,11 @@ func (s settings) libraryRequest(booking, call, at string) (request map[string]a
 			steps = append(steps, action{"do": "step", "service": service, "script": script})
 		default:
 			joined := action{"do": "call", "service": service, "url": "http://" + s.appAddress(service) + "/script", "script": script}
-			if s.Habits.Heedless { // its handler's failure must abort the try all the same
+			if s.Habits.Heedless && !strings.Contains(script, "decline") { // which alone may be left out of a try
+				if rand.N(10) == 0 {
+					run.place = -1
+					joined["script"] = scriptOf(action{"do": "add", "text": run.String()}, action{"do": "fail", "text": "failed on purpose"})
+				}
 				joined = action{"do": "try", "script": scriptOf(joined)}
 			}
 			steps = append(steps, joined)

@@ -25,13 +25,11 @@ const (
 // otherCluster has a stray open each store while that holds parts which have committed. On a database
 // a stray is then served from a server of its own, until its address comes to lead to the other.
 func otherCluster(r *rig) {
-	r.mustRun("init", secondCluster, "--acceptors", r.newAddresses(1)[0], "--services", strings.Join(r.services(), ","))
-	r.spawn(secondCluster, false, exec.Command(r.binary, "serve", "--profile", filepath.Join(secondCluster, acceptorName(0, 0), "acceptor.toml")))
 	s := r.shuffled(r.services())
 	for i, service := range s {
 		r.killHolding(service, s[(i+1)%len(s)])
 		r.linkStray(service, r.storeFiles(service))
-		r.awaitStray(r.launch(service+straySuffix, true))
+		r.awaitStray(r.launchStray(service))
 		r.start(service)
 		r.sleep(3, 4)
 
@@ -39,7 +37,7 @@ func otherCluster(r *rig) {
 			own := service + "-" + secondCluster
 			r.startDatabase(own, d)
 			r.linkStray(service, home(r.dir, own))
-			stray := r.launch(service+straySuffix, true)
+			stray := r.launchStray(service)
 			r.sleep(3, 4)
 			if stray.exited() {
 				panic(abandon{fmt.Errorf("%s stopped on its own store: %v", stray.name, stray.err)})
@@ -54,27 +52,44 @@ func otherCluster(r *rig) {
 	}
 }
 
+// launchStray makes the second cluster anew, so that it knows no store by the service's name.
+func (r *rig) launchStray(service string) *process {
+	must(os.RemoveAll(filepath.Join(r.dir, secondCluster)))
+	r.mustRun("init", secondCluster, "--acceptors", r.newAddresses(1)[0], "--services", strings.Join(r.services(), ","))
+	r.spawn(secondCluster, false, exec.Command(r.binary, "serve", "--profile", filepath.Join(secondCluster, acceptorName(0, 0), "acceptor.toml")))
+	return r.launch(service+straySuffix, true)
+}
+
 func (r *rig) linkStray(service, store string) {
 	dir := filepath.Join(r.dir, service+straySuffix)
 	must(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o777), os.Symlink(store, filepath.Join(dir, filepath.Base(r.storeFiles(service))))))
 }
 
 func (r *rig) awaitStray(p *process) {
-	defer r.kill(p.name)
+	defer r.kill(p.name, secondCluster)
 	r.await(p.name+" to be refused", p.exited)
 	if p.err != nil {
 		panic(abandon{fmt.Errorf("%s stopped for another reason than its store: %v", p.name, p.err)})
 	}
 }
 
-// serveAstray is a stray's process. It ends well only if it is refused.
+// serveAstray is a stray's process. It serves the other services too, from empty stores, so that the second
+// cluster can decide. It ends well only if it is refused.
 func serveAstray(ctx context.Context, s settings, service string, record *recorder) error {
+	profile := func(service string) string { return filepath.Join(secondCluster, "services", service+".toml") }
+	for _, other := range s.services() {
+		if other != service {
+			empty, err := openPlain(secondCluster, other)
+			must(err)
+			go keelwright.Serve(ctx, profile(other), empty)
+		}
+	}
 	st, err := stores[s.Stores[service]](record.node, service)
 	if err != nil {
 		return err
 	}
 	defer st.Close()
-	err = keelwright.Serve(ctx, filepath.Join(secondCluster, "services", service+".toml"), strayStore{st, record})
+	err = keelwright.Serve(ctx, profile(service), strayStore{st, record})
 	if !errors.Is(err, keelwright.ErrWrongStore) {
 		return fmt.Errorf("it was not refused: %v", err)
 	}

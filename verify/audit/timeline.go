@@ -199,16 +199,19 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 }
 
 // majorityRestarted reports whether most of a group restarted in the stretch, before it had caught up with the first restart.
+// One that was launched just before the stretch may have taken effect on either side of its start.
 func (tl *timeline) majorityRestarted(group []*member, from, to time.Duration) bool {
-	var restarts []time.Duration // each member's first
-	for _, m := range group {
-		if i := slices.IndexFunc(m.boots, func(t time.Duration) bool { return t != m.firstBoot && from < t+restartTime && t < to }); i >= 0 {
-			restarts = append(restarts, m.boots[i])
+	return slices.ContainsFunc([]time.Duration{from - restartTime, from}, func(from time.Duration) bool {
+		var restarts []time.Duration // each member's first
+		for _, m := range group {
+			if i := slices.IndexFunc(m.boots, func(t time.Duration) bool { return t != m.firstBoot && from < t && t < to }); i >= 0 {
+				restarts = append(restarts, m.boots[i])
+			}
 		}
-	}
-	slices.Sort(restarts)
-	return len(restarts) > len(group)/2 &&
-		!slices.ContainsFunc(tl.catchUps, func(t time.Duration) bool { return max(from, restarts[0]) < t && t < restarts[len(group)/2] })
+		slices.Sort(restarts)
+		return len(restarts) > len(group)/2 &&
+			!slices.ContainsFunc(tl.catchUps, func(t time.Duration) bool { return restarts[0] < t && t < restarts[len(group)/2] })
+	})
 }
 
 // hasDisk reports whether the member has kept its disk since a given time, or caught up.
