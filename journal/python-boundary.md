@@ -98,4 +98,8 @@ The first row was 38% with a thread for each loan, and 73% with the reader and e
 Waking each event loop once for each round of reading (`61fa404d`) committed 49% and 23% under uvicorn at 400, which is no gain. It was undone.
 Not tried: naming the loan in the event that begins a scope, which would save one message of the 14.
 
+The audit's `libraries-applications` overloads three shared cores, so it could not judge lateness. With the seed 569138525 it committed 823 transactions at `28b0bb78` and 105 now, in one run each.
+A run at a fifth of its rate showed a fault: a loan that the agent had given up closed the connection that finally came, so a pool that was behind spent its time connecting. It now goes back unused.
+Under overload many loans still end as broken, and each costs a new connection.
+
 A thread that only computes does not stop the vote (`test_a_busy_interpreter_still_votes`). A caller whose own loop is blocked loses its locks with the lease, and commits nothing.

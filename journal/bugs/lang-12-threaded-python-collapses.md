@@ -1,7 +1,7 @@
 # lang-12. Threaded Python collapses under load when it has several cores
 
 **Partly open.** One busy threaded process still falls behind on several cores, and [sooner than before](../python-boundary.md#the-cost-and-a-busy-interpreter), since the agent's SQL now passes through it. No answer is wrong, and the agent frees its locks in time.
-The supported way is a production server with a process for each core: under gunicorn, two committed 98% of a load of which one under Flask's own server committed 44%. The audit still runs the latter.
+The supported way is a production server with a process for each core: under gunicorn, two committed 98% of a load of which one under Flask's own server committed 44%.
 
 **How it showed.** It is the audit's finding 23. At its share of 400 bookings a second, the Flask application commits everything on one core, and much less on several.
 
