@@ -120,5 +120,10 @@ func (b *Boundary) close(answer Answer) error {
 		failure = errUnused
 	}
 	b.state = answered
+	// A decline lets the try go on without the service. Its caller must have been told no: after success it would
+	// count on the work, and after a server error on an abort.
+	if errors.Is(b.failure, keelwright.ErrDeclined) && (answer.Success || answer.Failure != nil) {
+		return fmt.Errorf("%v (to let the caller go on, answer a decline with a status such as 409)", b.failure)
+	}
 	return cmp.Or(b.failure, answer.Failure, failure)
 }

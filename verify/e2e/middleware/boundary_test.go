@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/iotest"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -43,6 +44,14 @@ func TestNoMistakeInAnHTTPHandlerCommitsHalf(t *testing.T) {
 		"control, it declines": {handle: func(w http.ResponseWriter, r *http.Request, db *sql.DB) {
 			_ = kwhttp.Join(r, func(ctx context.Context) error { check(record(ctx, db, "a")); return keelwright.Decline("full") })
 			w.WriteHeader(http.StatusConflict)
+		}},
+		"it declines after it has begun to answer": {why: "full (to let the caller go on", handle: func(w http.ResponseWriter, r *http.Request, db *sql.DB) {
+			_ = kwhttp.Join(r, func(ctx context.Context) error { w.WriteHeader(http.StatusCreated); return keelwright.Decline("full") })
+			w.WriteHeader(http.StatusConflict)
+		}},
+		"it declines with a server error": {why: "full (to let the caller go on", handle: func(w http.ResponseWriter, r *http.Request, db *sql.DB) {
+			_ = kwhttp.Join(r, func(ctx context.Context) error { return keelwright.Decline("full") })
+			w.WriteHeader(http.StatusInternalServerError)
 		}},
 		"no Join, as an earlier program has": {why: "inside kwhttp.Join", handle: func(_ http.ResponseWriter, r *http.Request, db *sql.DB) {
 			_ = record(r.Context(), db, "a")
@@ -84,6 +93,16 @@ func TestNoMistakeInAnHTTPHandlerCommitsHalf(t *testing.T) {
 			w.want(&service{db: db}, c.orders)
 		})
 	}
+}
+
+func TestACallWhoseBodyCannotBeReadAbortsTheTry(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	billing, yard := w.start("billing", 1, record), w.start("yard", 1, record)
+	w.wantError(w.run(func(ctx context.Context) error {
+		_ = post(kwhttp.Client("billing"), must(http.NewRequestWithContext(ctx, "POST", "http://"+billing.addresses[0], iotest.ErrReader(errors.New("gone")))))
+		return yard.call(ctx, "a")
+	}), keelwright.ErrAborted, "gone")
+	w.want(yard, "")
 }
 
 func TestTheContextOfJoinEndsWithItsFunction(t *testing.T) {
