@@ -158,7 +158,8 @@ func TestWritingBackACounterLosesNoReservation(t *testing.T) {
 	save := fmt.Sprintf(`UPDATE vessels SET name = 'aurora', free = %d, flag = 'NO' WHERE name = 'aurora'`, h.Number(freeOnAurora))
 	h.Do(save) // the control: nothing has been taken since
 	h.ok(h.prepare(1, aurora(3)))
-	for _, statement := range []string{save, `UPDATE vessels SET name = 'boreas' WHERE name = 'borealis'`} {
+	for _, statement := range []string{save, `UPDATE vessels SET name = 'boreas' WHERE name = 'borealis'`,
+		`DELETE FROM vessels WHERE name = 'borealis'`, `TRUNCATE vessels CASCADE; INSERT INTO vessels VALUES ('aurora', 10)`} {
 		_, err := h.Exec(statement)
 		h.want(err, errFailed, "SET LOCAL keelwright.adjusting = on")
 	}

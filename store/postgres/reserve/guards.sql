@@ -14,25 +14,26 @@ A session keeps its plan, with the columns' types in it. The regclass has it pla
 {{- if .IsCounter}}
 {{/*
 A trigger sees only the old row and the new, and cannot tell free = free + 5 from free = 12. The second loses whatever was taken since
-that value was worked out. So the writer must say which it is. An abort finds the row by its key, so a change of that needs the same word.
+that value was worked out. So the writer must say which it is. An abort finds the row by its key, so a change of that needs the same word,
+and so does a deletion, after which a new row could take the key.
 */ -}}
 IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}') THEN
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql AS ${{.Name}}$
 BEGIN
 	-- The regclass has the session plan this again when the table is altered.
-	IF {{literal .Effect.Table}}::regclass IS NULL OR NEW.{{.Effect.Column}} IS DISTINCT FROM OLD.{{.Effect.Column}}
+	IF {{literal .Effect.Table}}::regclass IS NULL OR TG_OP <> 'UPDATE' OR NEW.{{.Effect.Column}} IS DISTINCT FROM OLD.{{.Effect.Column}}
 		{{- range .Effect.Key}} OR NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}}{{end}} THEN
 		RAISE object_in_use USING MESSAGE = 'Keelwright reserves from ' || {{literal .Effect.Label}} || ', and to write back a value that was read earlier, ' ||
-			'or to change the row''s key, could lose reservations: add to the column or subtract from it in one statement, after SET LOCAL keelwright.adjusting = on';
+			'or to delete a row or change its key, could lose reservations: after SET LOCAL keelwright.adjusting = on, ' ||
+			'add to the column or subtract from it in one statement, and do not replace a row while anything is held for it';
 	END IF;
 	RETURN NULL;
 EXCEPTION WHEN syntax_error_or_access_rule_violation THEN -- a guard that is out of date must not stop the application
 	RETURN NULL;
 END ${{.Name}}$;
 
-CREATE TRIGGER {{.Name}} AFTER UPDATE ON {{.Effect.Table}} FOR EACH ROW
-WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(coalesce(current_setting('keelwright.adjusting', true), '')) NOT IN ('on', 'true'))
-EXECUTE FUNCTION {{.Schema}}.{{.Name}}();
+CREATE TRIGGER {{.Name}} AFTER UPDATE OR DELETE ON {{.Effect.Table}} FOR EACH ROW {{template "unless meant" .}};
+CREATE OR REPLACE TRIGGER {{.Name}}_all AFTER TRUNCATE ON {{.Effect.Table}} {{template "unless meant" .}};
 END IF;
 
 {{- else if .Keys}}
@@ -105,5 +106,9 @@ IF NOT EXISTS ({{template "foreign key" .}}) THEN
 END IF;
 {{- end}}
 
+{{- define "unless meant" -}}
+WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(coalesce(current_setting('keelwright.adjusting', true), '')) NOT IN ('on', 'true'))
+EXECUTE FUNCTION {{.Schema}}.{{.Name}}()
+{{- end}}
 {{- define "referring"}}{{range $i, $v := .From}}{{if $i}}, {{end}}k{{$i}}{{end}}{{end}}
 {{- define "foreign key"}}SELECT FROM pg_constraint WHERE connamespace = {{literal .Schema}}::regnamespace AND conname = '{{.Name}}'{{end}}

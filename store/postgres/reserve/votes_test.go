@@ -702,7 +702,7 @@ func TestACommitIsAppliedWhateverTheApplicationHasDoneSinceTheVote(t *testing.T)
 	for name, statement := range map[string]string{
 		"inserted the key":       `INSERT INTO bookings VALUES ('ref1', 'borealis', 1)`,
 		"moved a row to the key": `UPDATE bookings SET ref = 'ref1'`,
-		"deleted the parent":     `DELETE FROM vessels WHERE name = 'aurora'`,
+		"deleted the parent":     adjusting + `DELETE FROM vessels WHERE name = 'aurora'`,
 		"renamed the parent":     adjusting + `UPDATE vessels SET name = 'australis' WHERE name = 'aurora'`,
 		"added a constraint":     `ALTER TABLE bookings ADD CHECK (slots > 1)`,
 	} {
