@@ -67,6 +67,15 @@ func TestNoMistakeInAnHTTPHandlerCommitsHalf(t *testing.T) {
 		"no context": {why: "keelwright.MayDoNothing", handle: func(_ http.ResponseWriter, r *http.Request, db *sql.DB) {
 			_ = kwhttp.Join(r, func(context.Context) error { _, _ = db.Exec(`INSERT INTO orders (text) VALUES ('a')`); return nil })
 		}},
+		"a Commit after Join": {why: "still open", handle: func(_ http.ResponseWriter, r *http.Request, db *sql.DB) {
+			var tx *sql.Tx
+			_ = kwhttp.Join(r, func(ctx context.Context) error {
+				tx = must(db.BeginTx(ctx, nil))
+				_, err := tx.Exec(`INSERT INTO orders (text) VALUES ('a')`)
+				return err
+			})
+			_ = tx.Commit()
+		}},
 		"a second Join": {why: "can join once", handle: func(_ http.ResponseWriter, r *http.Request, db *sql.DB) {
 			_ = kwhttp.Join(r, write(db, "a"))
 			_ = kwhttp.Join(r, write(db, "b"))
