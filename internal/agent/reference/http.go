@@ -2,6 +2,7 @@ package reference
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,7 +17,7 @@ const (
 	refusalHeader  = "keelwright-refusal"
 )
 
-// A Route is a handler that may join. Its scope is nil if the request has no ticket. It returns its response, or fails.
+// A Route is a handler that may join. Its scope is nil if the request has no ticket. It returns its response, or fails, with a 500 unless it gives a status.
 type Route func(s *Scope, r *http.Request) (status int, body []byte, err error)
 
 // Join wraps a handler. Its part in the caller's transaction begins and ends with it.
@@ -34,7 +35,7 @@ func (lib *Library) Join(route Route) http.Handler {
 
 func (route Route) answer(s *Scope, r *http.Request) (status int, body []byte, err error) {
 	if status, body, err = route(s, r); err != nil {
-		return http.StatusInternalServerError, []byte(err.Error()), err
+		return cmp.Or(status, http.StatusInternalServerError), []byte(err.Error()), err
 	}
 	return status, body, nil
 }
