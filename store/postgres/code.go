@@ -13,6 +13,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/singleflight"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // codeLife is how long a reading of the catalog is used. To read it for each part could take longer than all the rest of that.
@@ -28,10 +30,11 @@ type code struct {
 	constraining bool // some routine has SET CONSTRAINTS
 
 	watched  []string        // the settings that change what a statement does, and those that the code names
+	local    []string        // those that the code may make locally
 	settable map[string]bool // has each of the server's own settings, and says whether work may put it back
 
-	// These report whether some SQL names code that leads to a local setting, and to one whose name is built.
-	reachesSetter, reachesBuilder func(sql string) bool
+	// These report whether some SQL names code that leads to a local setting, to one whose name is built, and to one for the session.
+	reachesSetter, reachesBuilder, reachesSession func(sql string) bool
 }
 
 const (
@@ -109,7 +112,7 @@ func (s *Store) readCode() (*code, error) {
 	var b pgx.Batch
 	var name, text, tree string
 	var isSettable, matters bool
-	var setters, builders []string
+	var setters, builders, forSession []string
 	texts := map[string]string{}
 	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
 	b.Queue(`SELECT ` + isDeferring).QueryRow(func(row pgx.Row) error { return row.Scan(&c.deferring) })
@@ -120,11 +123,16 @@ func (s *Store) readCode() (*code, error) {
 		return nil
 	})
 	eachRow(b.Queue(readCode), []any{&name, &text, &tree}, func() error {
-		text += " " + settingCallsIn(tree)
+		text += "\n;" + settingCallsIn(tree)
 		if setsLocally(text) {
 			setters = append(setters, name)
 		}
 		names, builds := settingsIn(text, nil)
+		if sqlwork.Mentions(text, "set") && c.showsSession(sqlwork.Postgres.Scan(text), false) {
+			forSession = append(forSession, name)
+		} else {
+			c.local = withLocal(c.local, text, names)
+		}
 		if c.watched = append(c.watched, c.unseen(c.watched, names)...); builds {
 			builders = append(builders, name)
 		}
@@ -139,7 +147,7 @@ func (s *Store) readCode() (*code, error) {
 	c.watched = slices.DeleteFunc(c.watched, func(name string) bool {
 		return !c.settable[name] && sqlState(conn.QueryRow(ctx, `SELECT pg_catalog.current_setting($1, true)`, name).Scan(nil)) == noPrivilege
 	})
-	c.reachesSetter, c.reachesBuilder = reaches(setters, texts), reaches(builders, texts)
+	c.reachesSetter, c.reachesBuilder, c.reachesSession = reaches(setters, texts), reaches(builders, texts), reaches(forSession, texts)
 	s.codes.latest.Store(c)
 	return c, nil
 }
@@ -183,7 +191,8 @@ var storedCall = regexp.MustCompile(`:funcid (207[78]|3294) [^{]*(?:\{CONST [^}[
 // settingCallsIn gives the calls in a stored tree as SQL.
 func settingCallsIn(tree string) (sql string) {
 	const header = 4 // a string's first bytes are its length
-	for _, match := range storedCall.FindAllStringSubmatch(tree, -1) {
+	for _, at := range storedCall.FindAllStringIndex(tree, -1) {
+		match := storedCall.FindStringSubmatch(tree[at[0]:at[1]])
 		var name []byte
 		for _, number := range strings.Fields(match[2]) {
 			n, _ := strconv.Atoi(number) // the server wrote it
@@ -193,7 +202,27 @@ func settingCallsIn(tree string) (sql string) {
 		if match[1] == "2078" {
 			function = "set_config"
 		}
-		sql += function + "('" + string(name[min(header, len(name)):]) + "', ) "
+		sql += function + "('" + string(name[min(header, len(name)):]) + "', " + strconv.FormatBool(storedTrue.MatchString(restOfNode(tree[at[0]:]))) + ") "
 	}
 	return sql
+}
+
+// storedTrue matches the end of a call whose last argument is the constant true.
+var storedTrue = regexp.MustCompile(`:constvalue 1 \[ 1[ 0]*\]\}\) :location -?\d+$`)
+
+// restOfNode cuts a tree where the node that it begins in ends.
+func restOfNode(tree string) string {
+	for depth, i := 1, 0; i < len(tree); i++ {
+		switch tree[i] {
+		case '\\':
+			i++
+		case '{':
+			depth++
+		case '}':
+			if depth--; depth == 0 {
+				return tree[:i]
+			}
+		}
+	}
+	return tree
 }

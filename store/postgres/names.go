@@ -33,15 +33,6 @@ var (
 // setsLocally reports whether some SQL may make a local setting.
 var setsLocally = regexp.MustCompile(`(?is)\bset_config\b|\bset` + comment + `+local\b`).MatchString
 
-var endsWithFalse = regexp.MustCompile(`(?is)\bset_config\s*\([^()]*,\s*false\s*\)`)
-
-// setsSession reports whether some SQL plainly makes a setting for the session.
-func setsSession(sql string) bool {
-	return sqlwork.Mentions(sql, "set") && (endsWithFalse.MatchString(sql) || slices.ContainsFunc(sqlwork.Postgres.Beginnings(sql), func(t sqlwork.Tokens) bool {
-		return t.At(0) == "reset" || t.At(0) == "set" && !slices.Contains([]string{"local", "transaction", "constraints"}, t.At(1))
-	}))
-}
-
 // settingsIn returns whatever some SQL may use as the name of a setting, and whether it may make one whose name it builds.
 func settingsIn(sql string, args []any) (names []string, builds bool) {
 	if !sqlwork.Mentions(sql, "set", "show") {

@@ -115,6 +115,40 @@ func TestAJoinedCallDoesNotLoseASessionSettingInSilence(t *testing.T) {
 	}
 }
 
+// Code that makes a setting for the session undoes it before its connection goes back, which leaves nothing for the vote to find.
+// The last transaction is a control, whose settings are local.
+func TestASessionSettingThatIsUndoneIsNotLostInSilence(t *testing.T) {
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE chores AS SELECT v, format('SET app.hidden = %L', v) AS text FROM unnest(ARRAY['7', '']) AS v`,
+		`CREATE FUNCTION chore(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM chores WHERE v = $1); END'`,
+		`CREATE FUNCTION enter(v text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.n', v, false); END $$`,
+		`CREATE FUNCTION built(v text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET app.n = %L', v); END $$`,
+		`CREATE FUNCTION stored(v text) RETURNS text RETURN set_config('app.n', concat(v, current_setting('app.none', true)), false)`,
+		`CREATE FUNCTION briefly(v text) RETURNS text RETURN set_config('app.n', concat(v, current_setting('app.none', true)), true)`)
+	db, client := serve(t, cluster, outside.DSN), cluster.Client()
+	const write = `INSERT INTO counts VALUES (gen_random_uuid(), concat('0', current_setting('app.n', true), current_setting('app.hidden', true))::int)`
+	for _, set := range []string{
+		`SET app.n = '%s'`,
+		`SELECT set_config('app.n', concat('%s', current_setting('app.none', true)), false)`,
+		`SELECT set_config('app.n', '%s', 1 = 0)`,
+		`DO $$ BEGIN IF true THEN SET app.n = '%s'; END IF; END $$`,
+		`SELECT enter('%s')`,
+		`SELECT built('%s')`,
+		`SELECT stored('%s')`,
+		`SELECT chore('%s')`,
+	} {
+		err := joinStatements(t, client, db, `SET LOCAL app.n = 1`, fmt.Sprintf(set, "7"), write, fmt.Sprintf(set, ""))
+		if !strings.Contains(fmt.Sprint(err), "use SET LOCAL") {
+			t.Errorf("after %s, Run = %v", set, err)
+		}
+	}
+	if n := outside.Number(`SELECT count(*) FROM counts`); n != 0 {
+		t.Errorf("%d rows were written without their setting", n)
+	}
+	sqltest.Check(t, joinStatements(t, client, db, `SELECT briefly('7')`, `SET LOCAL TIME ZONE 7`, `SET LOCAL SCHEMA 'pg_catalog'`, write))
+	outside.WantTotal(0)
+}
+
 // The SQL that makes the setting is in a table, where only the server sees it. It runs in the transaction, or before it.
 func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 	dialect := dialect.Apart(t)
@@ -360,14 +394,16 @@ func localSettingsEnd(t *testing.T, dialect *sqltest.Dialect) {
 // No text shows what makes the setting. It is enough that some text shows what reads it.
 func TestALocalSettingThatOnlyItsReaderNamesDoesNotReachIt(t *testing.T) {
 	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
-	outside.Do(`CREATE TABLE chores AS SELECT $$SET LOCAL app.by_default = 7; SET LOCAL app.by_statement = 7$$ AS text`,
+	outside.Do(`CREATE TABLE chores AS SELECT '' AS text`,
 		`CREATE FUNCTION chore() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM chores); END'`,
 		`ALTER TABLE counts ALTER n SET DEFAULT concat('0', current_setting('app.by_default', true))::int`)
 	db, client := serve(t, cluster, outside.DSN), cluster.Client()
-	sqltest.Check(t, joinStatements(t, client, db, `SELECT chore()`, `INSERT INTO counts VALUES ('a')`))
-	err := joinStatements(t, client, db, `SELECT chore()`, `INSERT INTO counts VALUES ('b', concat('0', current_setting('app.by_statement', true))::int)`)
-	if outside.WantTotal(0); !strings.Contains(fmt.Sprint(err), "spell") {
-		t.Errorf("Run = %v", err)
+	for chore, value := range map[string]string{"app.by_default": `DEFAULT`, "app.by_statement": `concat('0', current_setting('app.by_statement', true))::int`} {
+		outside.Do(`UPDATE chores SET text = 'SET LOCAL ` + chore + ` = 7'`)
+		err := joinStatements(t, client, db, `SELECT chore()`, `INSERT INTO counts VALUES ('a', `+value+`)`)
+		if outside.WantTotal(0); !strings.Contains(fmt.Sprint(err), "spell") {
+			t.Errorf("with %s, Run = %v", chore, err)
+		}
 	}
 }
 

@@ -1,0 +1,90 @@
+package postgres
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// To put back a setting that was meant for the session makes later statements run without it. The server cannot say which kind a setting
+// is. PREPARE TRANSACTION shows only the session's last value, and most code that makes such a setting also undoes it. So the store
+// must be shown: it puts a setting back only if some text makes it locally, and none of the work's makes any for the session.
+
+// lifetimes is what the text of some work has shown.
+type lifetimes struct {
+	local   []string // the settings that it may have made locally
+	session bool     // it has made one for the session, itself or in code that it names
+}
+
+// mayPutBack takes a setting that one of the work's database transactions has left changed.
+func (w *work) mayPutBack(name string) bool {
+	return !w.shown.session && (slices.Contains(w.shown.local, name) || slices.Contains(w.code.local, name))
+}
+
+// spellings has the settings for which SET has words of its own, by the first of those.
+var spellings = map[string]string{"time": "timezone", "schema": "search_path", "names": "client_encoding", "session": "session_authorization", "xml": "xmloption"}
+
+// withLocal adds to a list the settings that some SQL may make locally, given all that it names.
+func withLocal(list []string, sql string, names []string) []string {
+	if len(names) == 0 || !setsLocally(sql) {
+		return list
+	}
+	for _, name := range names {
+		if setting, ok := spellings[name]; ok {
+			name = setting
+		}
+		if !slices.Contains(list, name) {
+			list = append(list, name)
+		}
+	}
+	return list
+}
+
+// setsSession reports whether a statement shows that it makes a setting for the session.
+func (c *code) setsSession(sql string, args []any) bool {
+	if !sqlwork.Mentions(sql, "set") {
+		return false
+	}
+	isSuspect := func(t sqlwork.Tokens) bool { return t.At(0) == "set" || t.At(0) == "reset" || t.At(0) == "do" }
+	if !sqlwork.Mentions(sql, "set_config", "pg_settings") && !slices.ContainsFunc(sqlwork.Postgres.Beginnings(sql), isSuspect) {
+		return false // which saves scanning each UPDATE
+	}
+	return c.showsSession(sqlwork.Postgres.Scan(sql), slices.Contains(args, any(true)) && !slices.Contains(args, any(false)))
+}
+
+// showsSession also takes the body of a routine. It is told whether a parameter that is a boolean must be true.
+func (c *code) showsSession(t sqlwork.Tokens, givenTrue bool) bool {
+	var strung []string
+	runsStrings := t.Has("execute")
+	for i, token := range t {
+		begins, next := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)), t.At(i+1)
+		switch {
+		case begins && (token == "set" || token == "reset") && (c.settable[next] || spellings[next] != "" || next == "all" || t.At(i+2) == "."),
+			token == "update" && (next == "pg_settings" || t.At(i+3) == "pg_settings"),
+			token == "set_config" && next == "(" && !endsWithTrue(t[i+2:], givenTrue):
+			return true
+		case begins && token == "do":
+			runsStrings = true
+		case strings.HasPrefix(token, "'"):
+			strung = append(strung, strings.ReplaceAll(token[1:], "''", "'"))
+		}
+	}
+	return runsStrings && strung != nil && c.showsSession(sqlwork.Postgres.Scan(strings.Join(strung, "\n;")), false)
+}
+
+// endsWithTrue takes what follows a call's opening bracket, and reports whether its last argument is true.
+func endsWithTrue(t sqlwork.Tokens, givenTrue bool) bool {
+	var last string
+	for depth, i := 1, 0; depth > 0 && i < len(t); i++ {
+		switch {
+		case t[i] == "(":
+			depth++
+		case t[i] == ")":
+			depth--
+		case t[i] == "," && depth == 1:
+			last = t.At(i + 1)
+		}
+	}
+	return slices.Contains([]string{"true", "'true", "'t", "'on"}, last) || givenTrue && strings.HasPrefix(last, "$")
+}
