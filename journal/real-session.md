@@ -31,7 +31,7 @@ A setting that is left does what it would in one transaction. One that is wiped 
 | A lent connection could commit what the pool had left open on it, or lose its advisory locks. | It is refused. |
 
 **A wrong guess.** I first checked after the prepare only if some setting had been put back. A test showed a setting for the session under a local one with the old value, where nothing differs.
-So any local setting that a text shows now asks for the check. Reading the catalog through the pool for outcomes was wrong too: no work could begin while commits were slow.
+So any local setting that a text shows now asks for the check. That still missed a setting which is undone again: see [the search](search-joined-work.md). Reading the catalog through the pool for outcomes was wrong too: no work could begin while commits were slow.
 
 ## Deferred triggers at the vote (sql-364)
 

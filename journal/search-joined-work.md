@@ -1,0 +1,41 @@
+# A search of joined work in Go and the SQL stores
+
+**Problem.** The handler boundary and both SQL stores had just been rewritten, and only their authors had tested them. The search read the code for ways to commit half or a wrong value, and then showed each on
+a real server. Reading found all six. The one generated test, of MariaDB's lock time-outs, found nothing.
+
+## A setting for the session that is undone again
+
+On one `sql.Conn`, `SET app.n = 7`, an insert that reads it, and `RESET app.n` committed 0. So did `SET TIME ZONE`, two calls of `set_config`, and two calls of a routine. The store masks any changed setting
+between database transactions, and relied on `PREPARE TRANSACTION` to uncover one for the session. But that shows only the last value, and careful code puts its settings back. Every test had left its setting in place.
+
+| option | verdict |
+| --- | --- |
+| Ask the server which kind a setting is | It keeps that on a stack which nothing shows until the transaction ends. A write of the value that is already showing leaves no trace either. |
+| Never put a setting back | Exact by the reference, but a later call would run as an earlier tenant. |
+| Refuse the spellings of `SET` that are known | It was the first fix. It missed routines, and any spelling that it lacks commits a wrong value. |
+| **Put back only what some text shows to be local, and refuse any other change** | Chosen. The server names each setting that has changed. A spelling that the store lacks now costs a refusal. |
+
+Text that shows a setting for the session, in a statement or in code that it names, overrules that evidence for the rest of the work. It costs no round trip. One test had let a hidden `SET LOCAL` commit, and now wants its refusal.
+
+What is left needs three things at once: SQL that no text shows makes a setting for the session, other text makes the same one locally, and it is undone before the vote. The guide says so.
+
+## The others
+
+| what happened | class | rule |
+| --- | --- | --- |
+| A handler wrote 200 and then declined. Its caller went on, and the others committed without it. With 500, the try went on although the guide promised an abort. | A decline counted without regard to what the caller was told. | It lets the try go on only with a status such as 409, in Go and in the agent. |
+| A function returned with a `sql.Tx` open, as when `Commit` follows `Join`. That was rolled back, and the others committed. | The end of a part did not ask the store whether it was finished. | The try aborts, as in the agent. A transaction whose own context has ended counts as rolled back, since `database/sql` does that in the background. |
+| A call whose body could not be read did not fail the try. | It returned before it was counted. | It is counted. |
+| A counter of 10 had 3 held, was reloaded by `DELETE` and `INSERT`, and had 13 after the abort. | The guard covered only `UPDATE`. | `DELETE` and `TRUNCATE` need `keelwright.adjusting` too. To truncate one partition by its own name is still not seen. |
+| One store's pool, given another's service, wrote to that one's database. | The pool never asked whose work it had. | It is refused. |
+
+## What held
+
+- 36 MariaDB statements met a locked row at each isolation level: `IGNORE`, subqueries, functions, cursors and aggregates. Each gave the plain result or an error. Five runs of a `CALL` aborted, since it does not wait.
+- By reading: savepoints after a failed commit, reads beside an open transaction, advisory locks, deferred triggers, MariaDB's survey and shared session, gRPC's receipts, and the owner of a key's result.
+
+## What was left
+
+- A context from `Outside` that is kept and used by mistake inside `Run` commits by itself. So does a request's, if `Run` was given one that is not derived from it. To refuse them for the length of `Run` would
+  fail other goroutines that share the context, and only now and then. Go has no other sign of which goroutine is in the function.
+- `UPDATE t SET local = 1`, or those two words in a literal, passes for a setting whose name is built, and a later database transaction is refused. That is loud, and happens every time.
