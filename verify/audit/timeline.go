@@ -38,9 +38,10 @@ type member struct {
 
 // A timeline is what the rig did to the cluster, and so who could talk to whom at any moment.
 type timeline struct {
-	outages  []outage
-	groups   map[int][]*member
-	catchUps []time.Duration
+	outages      []outage
+	groups       map[int][]*member
+	catchUps     []time.Duration
+	replacements []time.Duration
 }
 
 func newTimeline(events []event) *timeline {
@@ -73,6 +74,9 @@ func newTimeline(events []event) *timeline {
 			}
 		case diskLost:
 			members[e.Node].losses = append(members[e.Node].losses, e.At)
+			if e.Text == "replaced" {
+				tl.replacements = append(tl.replacements, e.At)
+			}
 		case caughtUp:
 			tl.catchUps = append(tl.catchUps, e.At)
 		}

@@ -97,8 +97,12 @@ func (c *checker) mayNeverKnow(tx *transaction, e event) bool {
 	if e.Result != unknown || tx.Service != noSuchService || !c.gaveOnlyID(tx, e) || c.savedAt(tx, e.Since) < e.Since {
 		return false
 	}
+	since := []time.Duration{c.minted(tx)}
+	if anyBetween(c.replacements, c.minted(tx), e.At) { // its abort is then only presumed, even after catching up
+		since = append(since, slices.DeleteFunc(slices.Clone(c.catchUps), func(t time.Duration) bool { return t < c.minted(tx) })...)
+	}
 	for _, group := range c.groups {
-		if c.majorityRestarted(group, c.minted(tx), e.At) {
+		if slices.ContainsFunc(since, func(from time.Duration) bool { return c.majorityRestarted(group, from, e.At) }) {
 			return true
 		}
 	}
