@@ -141,3 +141,48 @@ func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
 		}
 	}
 }
+
+func awaitMigration(t *testing.T, db *sqltest.Database) {
+	sqltest.Eventually(t, "the migration waits", func() bool {
+		return db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE() AND state LIKE '%metadata lock'`) > 0
+	})
+}
+
+func migrate(db *sqltest.Database, migration string) <-chan error {
+	return sqltest.Go(func() error {
+		_, err := db.Exec(migration)
+		return err
+	})
+}
+
+// The migration began long before the part, and waited for a reader. So the server's counters do not move when it ends.
+func TestAnAbortUndoesAWriteAfterASlowMigration(t *testing.T) {
+	db, req := dialect.Apart(t).Database(t), sqltest.Request(1, "k")
+	reader, err := db.Begin()
+	sqltest.Check(t, err)
+	defer reader.Rollback()
+	sqltest.Check(t, reader.QueryRow(`SELECT COUNT(*) FROM counts`).Scan(new(int)))
+	migrated := migrate(db, overriding+`ALTER TABLE counts ENGINE = MyISAM`)
+	awaitMigration(t, db)
+	store := open(t, db.DSN, count)
+	sqltest.Check(t, errors.Join(reader.Rollback(), <-migrated))
+	if err := store.Prepare(t.Context(), req); !strings.Contains(fmt.Sprint(err), "ENGINE = InnoDB") {
+		t.Errorf("Prepare = %v", err)
+	}
+	sqltest.Check(t, store.Abort(t.Context(), req.Part))
+	db.WantTotal(0)
+}
+
+// The migration waits for the held part. That may not keep the outcome waiting, or another replica from opening and voting.
+func TestAPartIsFinishedWhileAMigrationOfItsProcedureWaits(t *testing.T) {
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
+	db.Do(`CREATE PROCEDURE note() INSERT INTO counts VALUES (UUID_SHORT(), 1)`, `CREATE PROCEDURE another() INSERT INTO counts VALUES (UUID_SHORT(), 100)`,
+		`CREATE FUNCTION noted() RETURNS INT BEGIN CALL note(); RETURN 1; END`) // a CALL alone does not keep its procedure locked
+	store, held, beside, behind := open(t, db.DSN, runLines), sqltest.Request(1, `DO noted()`), sqltest.Request(2, `CALL another()`), sqltest.Request(3, `CALL note()`)
+	sqltest.Check(t, store.Prepare(ctx, held))
+	migrated := migrate(db, `CREATE OR REPLACE PROCEDURE note() INSERT INTO counts VALUES (UUID_SHORT(), 10)`)
+	awaitMigration(t, db)
+	sqltest.Check(t, errors.Join(open(t, db.DSN, runLines).Prepare(ctx, beside), store.Commit(ctx, held.Part), <-migrated))
+	sqltest.Check(t, errors.Join(store.Prepare(ctx, behind), store.Commit(ctx, behind.Part)))
+	db.WantTotal(11)
+}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 )
@@ -164,8 +165,11 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 		{"named nowhere, and used in C", `SELECT set_config('app.nowhere', '7', false)::tsvector`,
 			`(SELECT word::int FROM in_c('SELECT concat(''0'', current_setting(''app'' || ''.nowhere'', true))::tsvector'))`},
 	} {
-		for _, when := range []string{"inside", "before"} {
+		for _, when := range []string{"inside", "before", "before, in a pool of one"} {
 			t.Run(c.name+"/"+when, func(t *testing.T) {
+				if strings.HasPrefix(c.name, "named nowhere") && strings.HasSuffix(when, "pool of one") {
+					knownbug.Fails(t, "sql-450")
+				}
 				call := `SELECT chore()`
 				if strings.HasSuffix(c.name, "by an operator") {
 					call = `SELECT ### 1`
@@ -182,11 +186,17 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 					// This stands for an extension, of which the store knows only the name.
 					`CREATE FUNCTION in_c(text, OUT word text, OUT int, OUT int) RETURNS SETOF record LANGUAGE internal AS 'ts_stat1'`,
 					`CREATE FUNCTION amount() RETURNS int RETURN ('0' || current_setting('app.in_code'))::int`)
-				conn, err := serve(t, cluster, outside.DSN).Conn(t.Context())
-				sqltest.Check(t, err)
-				defer conn.Close()
+				var err error
+				db := serve(t, cluster, outside.DSN)
+				conn := execer(db)
+				if db.SetMaxOpenConns(1); !strings.HasSuffix(when, "pool of one") { // a sql.Conn is refused whatever it has run
+					own, err := db.Conn(t.Context())
+					sqltest.Check(t, err)
+					defer own.Close()
+					conn = own
+				}
 				statements := []string{call, `INSERT INTO counts VALUES ('k', ` + c.value + `)`}
-				if when == "before" {
+				if when != "inside" {
 					_, err = conn.ExecContext(keelwright.Outside(t.Context()), statements[0])
 					sqltest.Check(t, err)
 					statements = statements[1:]
@@ -198,7 +208,9 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 					}
 					return all
 				}, keelwright.ReadYourWrites())
-				if err == nil || c.name == "control" && when == "inside" {
+				if c.name == "control" && strings.HasSuffix(when, "pool of one") { // its setting has ended
+					sqltest.Check(t, err)
+				} else if err == nil || c.name == "control" && when == "inside" {
 					outside.WantTotal(7)
 				} else if !strings.Contains(err.Error(), "session") {
 					t.Errorf("Run = %v", err)
@@ -325,6 +337,9 @@ func TestASettingIsNotLostInCodeThatIsReachedIndirectly(t *testing.T) {
 				statement = `SET LOCAL ROLE pg_monitor; ` + statement
 			}
 			wantSettingObeyedOrRefused(t, outside, cluster.Client(), conn, statement)
+			outside.Do(`UPDATE chores SET text = 'SELECT 1'`) // the control, with harmless code
+			sqltest.Check(t, joinStatements(t, cluster.Client(), conn, statement))
+			outside.Do(`UPDATE chores SET text = 'SET app.nowhere = 7'`)
 			sqltest.Check(t, exec(keelwright.Outside(t.Context()), conn, `SELECT chore()`))
 			if err := joinStatements(t, cluster.Client(), conn, statement); !strings.Contains(fmt.Sprint(err), "made outside") {
 				t.Errorf("on a connection whose session has the setting, Run = %v", err)

@@ -37,8 +37,20 @@ var inLibraries = settings{
 	},
 }
 
+// inOneProcess has threaded Python under Flask's own server instead. Its scenario may fail; see lang-12 in journal/bugs.
+var inOneProcess = settings{
+	Rate:   inLibraries.Rate,
+	Stores: map[string]string{"java": library, "python": library, "python-asgi": library, "typescript": library},
+	Agents: []string{"java", "python", "python-asgi", "typescript"},
+	MustSee: []string{
+		"committed by java", "committed by python", "committed by python-asgi", "committed by typescript",
+		"keys repeated", "writes read", "unknown and then settled", "locks seen",
+	},
+}
+
 var libraryScenarios = []scenario{
 	{"libraries-applications", inLibraries.seeing("leases ended", "recoveries"), hurtEach(appSuffix)},
+	{"libraries-one-python-process", inOneProcess.seeing("leases ended", "recoveries"), hurtEach(appSuffix)},
 	{"libraries-agents", inLibraries.seeing("recoveries"), hurtEach(agentSuffix)},
 	{"libraries-databases", inLibraries.seeing("recoveries"), hurtDatabases},
 	{"libraries-chaos", inLibraries, chaos},

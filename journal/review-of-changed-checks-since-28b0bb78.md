@@ -1,0 +1,84 @@
+# A review of the checks that changed since 28b0bb78
+
+A fault test may be replaced only by one as strict, and somebody who did not write the change must check that. This is that check. Its verdicts are
+model-labelled, and come from reading the difference from `28b0bb78`, not the authors' lists. Only the restored tests were run.
+The libraries' own unit tests were compared by name, and only some of them line by line.
+
+"Narrowed" means that a check asks for less, exactly as a decision does. The decisions are [the handler's boundary](go-boundary.md),
+[an operator's word for a restored store](store-identity.md), [silence after a majority's restart](silence-is-not-an-abort.md),
+[MariaDB's checks at `Open`](mariadb-checked-at-open.md), and that a store refuses what it would have to guess. No check of P1 to P3 got a new excuse,
+and nor did P4 when a transaction's services are up.
+
+## Weaker, with no decision behind it
+
+| change | why it was weaker | now |
+| --- | --- | --- |
+| `TestASettingThatNoTextShowsIsObeyedOrRefused`, the nine cases "before" | They use a `sql.Conn`, which is now refused whatever it has run. So they could no longer fail. | Restored with a pool of one connection. Four fail, three of them with a wrong value, and all four pass at `28b0bb78`: [sql-450](bugs/sql-450-a-pools-unnamed-setting-is-lost.md). |
+| The agent's `session_test.go` went with the proxy | Many of its tests were about SQL, and not about the proxy: cursors, read-only and failed transactions, deferred triggers' settings, `lastval`, `set_config`'s parameters and a failover. | Ported in `lent_sessions_test.go`. Two scripts now abort: [lang-250](bugs/lang-250-harmless-statements-end-the-work.md). |
+| The audit's threaded Python moved from Flask's own server to two processes of gunicorn | It is a lighter workload, for scenarios that failed by [lang-12](bugs/lang-12-threaded-python-collapses.md), which has since become worse for one process. | `libraries-one-python-process` has the workload and faults of the scenario that failed. The other scenarios keep gunicorn. |
+| The simulator let a robbed store be turned away at any time | It used to be for five seconds after the revocation. The decision allows one more refusal, and not any number. | One word must be enough. It passes. |
+| `TestASettingIsNotLostInCodeThatIsReachedIndirectly` lost its control | A store that refused all 21 ways would have passed. | Harmless code must commit again. It passes. |
+| MariaDB: `TestAnAbortUndoesAWriteAfterASlowMigration` and `TestAPartIsFinishedWhileAMigrationOfItsProcedureWaits` were removed | Both promises outlive their mechanism, since a user with `SUPER` can still change an engine. | Restored, and both pass. The first has only the change of engine, since its five other migrations need a table that `Open` refuses. |
+
+## The audit and the lab
+
+| change | verdict | why |
+| --- | --- | --- |
+| O14 after a majority's restart | narrowed | Only until somebody is told the outcome, and not after a rolling restart that was seen to catch up. Doctored records show each edge. |
+| O15 for a service that does not exist | narrowed | Only a lookup by id, with no outcome told before. No lock is excused. |
+| The rig has an operator, and a refused service counts as down | narrowed | The word is given only when it is asked for. Two new rules judge each refusal and each loss. |
+| A copy's `ErrLost` is not recorded | as strict | The copy does lack the part. The real store's is still a violation. |
+| D6 has no excuse for a late witness, and upgrades start from `28b0bb78` | stricter | |
+| `--any-service`, `enforce_storage_engine`, `kwhttp.Join`, the text of a refusal, the lab's shared keys and made-up ids | as strict | The workloads, limits and seeds are the same. |
+
+## The simulator, the models and the planted bugs
+
+| change | verdict | why |
+| --- | --- | --- |
+| A wait with all acceptors up needs the services | narrowed | Only for a presumed abort, with no unrestarted majority. |
+| No abort of what any service has applied | stricter | The service had to be up. |
+| Floors, wide quorums, victims and lost epochs | as strict | Each formula is the same for an odd group. |
+| A restored store is turned away | narrowed | One that has lost nothing may not be. The new rule, that one which has lost a commit must be, covers only a process's first second. |
+| `five_seconds_test`: the absent acceptor is paused | narrowed | The old history is kept, and must end within 5 s of the service's return. |
+| The models of disputes and marks call the real rules | stricter | Three mutations were replaced by three. Four flags of the marks became planted bugs or lost their code. |
+| Eight planted bugs were removed | as strict | Their code is gone. There were 200, and 226 at this review. |
+
+## The protocol's tests
+
+| change | verdict | why |
+| --- | --- | --- |
+| Tests that had an abort told with services away, and the lookup for a service that does not exist | narrowed | Each keeps its limit where no majority has restarted, or gets its abort from a veto. |
+| Restores, copies and revocations need a generation | narrowed | Each also checks the refusal without one. |
+| Floods of lookups | as strict | The bound is for each credential, and an abort beyond it is not told. |
+| `many_old_disks` | stricter | It excused every second outcome. |
+| core-9's two marked tests show the split as a limit | as strict | They failed before. They now also demand one outcome with F bad disks, or with the old machine destroyed. |
+| disk-10 moved from `Open` to `Serve`, and core-262's test has two real clusters | as strict | Neither old test could pass under any design. |
+| The transcript ends "aborted", and not "expired" | as strict | That is the true outcome. |
+| The gates of `killsteps` hold back suspicions | as strict | Only before the kill. The steps and limits are the same. |
+
+## The stores
+
+| change | verdict | why |
+| --- | --- | --- |
+| PostgreSQL: refusals became "obeyed or refused" | as strict | The committed value is checked, by a reader that no text names. |
+| A session's setting is refused only if a transaction follows | as strict | In the last one, no statement can miss it. |
+| Two controls of deferred triggers with one name write last | narrowed | The old controls are now refused, with advice, as the guide says. |
+| Reservations wait until a batch's wait is cut short | as strict | The totals are the same. The trigger no longer gets to catch anything. |
+| MariaDB: the tests that wrote to a MyISAM table | narrowed | No such table can be beside an open store. A user with `SUPER` who makes one during a handler is reported, and no longer stopped. |
+| Eleven scripts with two connections' variables, and some writes near a full-text index, are refused | narrowed | Nothing commits. |
+| A routine's own time-out is 30 s, where it was 0 | narrowed | With 0, the plain database swallows it too. |
+| sql-5's marked case compares with plain XA | as strict | It failed before. |
+| `ROW_COUNT` and its kin must equal the plain session's | stricter | A refusal used to pass. |
+
+## The boundary and the libraries
+
+| change | verdict | why |
+| --- | --- | --- |
+| Middleware's and interceptors' writes are refused or outside | narrowed | Each test still checks the rows after an abort. |
+| Handlers that stop halfway | stricter | They use the real Gin and Echo, and the marked case passes. |
+| A gRPC interceptor that panics, under a recovery that answers `NotFound`, commits | narrowed | It can hold no part of the work. |
+| The example may change eleven lines, where it was ten | narrowed | The boundary is that line. |
+| Tests of the proxy's password, portals, probe and spellings of resets | as strict | Their code is gone, and a reset must now equal the database's. |
+| The random SQL of each library | as strict | The seeds, comparisons and floors are the same. |
+| Node's and Python's tests of patched frameworks | narrowed | A handler that throws must commit nothing, whatever the framework answers. |
+| Java's tests | stricter | Three that allowed a refusal, or were skipped when they failed, now demand the value. |
