@@ -29,6 +29,9 @@ What is left needs three things at once: SQL that no text shows makes a setting 
 | A counter of 10 had 3 held, was reloaded by `DELETE` and `INSERT`, and had 13 after the abort. | The guard covered only `UPDATE`. | `DELETE` and `TRUNCATE` need `keelwright.adjusting` too. To truncate one partition by its own name is still not seen. |
 | One store's pool, given another's service, wrote to that one's database. | The pool never asked whose work it had. | It is refused. |
 
+A review of the changed tests found one more. With a pool of one connection, a setting that was made outside under a name that no text shows did not reach a joined statement that read it by a built name. Such a pool
+is now refused wherever a built name is read. A larger one promises no session, and to refuse it would stop every service that has a general getter and also serves ordinary requests.
+
 ## What held
 
 - 36 MariaDB statements met a locked row at each isolation level: `IGNORE`, subqueries, functions, cursors and aggregates. Each gave the plain result or an error. Five runs of a `CALL` aborted, since it does not wait.

@@ -28,6 +28,7 @@ type code struct {
 
 	deferring    bool // some trigger of the application's can wait for the commit
 	constraining bool // some routine has SET CONSTRAINTS
+	readsBuilt   bool // some code reads a setting whose name it builds
 
 	watched  []string        // the settings that change what a statement does, and those that the code names
 	local    []string        // those that the code may make locally
@@ -136,6 +137,7 @@ func (s *Store) readCode() (*code, error) {
 		if c.watched = append(c.watched, c.unseen(c.watched, names)...); builds {
 			builders = append(builders, name)
 		}
+		c.readsBuilt = c.readsBuilt || readsBuiltName(text, nil)
 		c.constraining = c.constraining || setsConstraints(text)
 		texts[name] += " " + text
 		return nil

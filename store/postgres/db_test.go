@@ -25,3 +25,26 @@ func TestAPoolNeverWritesToAnotherStoresDatabase(t *testing.T) {
 		t.Errorf("Run = %v", err)
 	}
 }
+
+// Nothing spells the setting's name, so the store cannot ask the pool's session about it.
+func TestAPoolOfOneLosesNoSettingThatIsReadByABuiltName(t *testing.T) {
+	const built = `concat('0', current_setting('app' || '.nowhere', true))::int`
+	for name, c := range map[string]struct{ schema, value string }{
+		"control":   {`SELECT`, `7`},
+		"statement": {`SELECT`, built},
+		"view":      {`CREATE VIEW amount AS SELECT ` + built, `(TABLE amount)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
+			outside.Do(c.schema)
+			db := serve(t, cluster, outside.DSN)
+			db.SetMaxOpenConns(1)
+			sqltest.Check(t, exec(keelwright.Outside(t.Context()), db, `DO $$ BEGIN EXECUTE reverse('7 = erehwon.ppa TES'); END $$`))
+			if err := joinStatements(t, cluster.Client(), db, `INSERT INTO counts VALUES ('k', `+c.value+`)`); name == "control" {
+				outside.WantTotal(7)
+			} else if !strings.Contains(fmt.Sprint(err), "spell the name out") {
+				t.Errorf("Run = %v", err)
+			}
+		})
+	}
+}

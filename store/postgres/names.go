@@ -51,11 +51,21 @@ func settingsIn(sql string, args []any) (names []string, builds bool) {
 		given = namesGiven(sql, args)
 	}
 	for _, match := range calls {
-		isSpelled := match[2] != "" || match[3] != "" && len(given) > 0
-		names, builds = append(names, match[2]), builds || match[1] == "set_config" && !isSpelled
+		names, builds = append(names, match[2]), builds || match[1] == "set_config" && !isSpelled(match, given)
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(append(names, given...))))
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" }), builds
+}
+
+// isSpelled takes a match of settingCall.
+func isSpelled(call, given []string) bool { return call[2] != "" || call[3] != "" && len(given) > 0 }
+
+// readsBuiltName reports whether some SQL may read a setting whose name it builds.
+func readsBuiltName(sql string, args []any) bool {
+	sql = strings.ToLower(sql)
+	return slices.ContainsFunc(settingCall.FindAllStringSubmatch(sql, -1), func(call []string) bool {
+		return call[1] == "current_setting" && !isSpelled(call, namesGiven("", args))
+	})
 }
 
 // namesGiven returns the strings and arguments that could be the names of settings.

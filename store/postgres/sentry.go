@@ -2,7 +2,9 @@ package postgres
 
 import (
 	"context"
+	"database/sql"
 	"database/sql/driver"
+	"errors"
 	"slices"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -11,24 +13,31 @@ import (
 // A sentry implements [sqlwork.Sentry]. It asks again after any plain statement, and for each new name.
 type sentry struct {
 	store   *Store
+	pool    *sql.DB
 	seen    []string
 	checked string // the version of the code whose settings it has found unchanged, or "" if it has to ask
 }
 
-func (s *Store) newSentry() sqlwork.Sentry { return &sentry{store: s} }
+// A setting with no name in any text cannot be asked about. A larger pool might have given another session anyway.
+var errOnlySession = errors.New("postgres: this pool has one session, which has run statements outside the Keelwright transaction, and the statement or the database's code " +
+	"reads a setting whose name it builds. The transaction's work has another session, which could lack that: spell the name out, or allow the pool more connections")
 
 // note keeps the names of settings. It has only so much room, since a statement's data may look the same.
 func (s *sentry) note(statement string, args []driver.NamedValue) {
-	values := make([]any, len(args))
-	for i, arg := range args {
-		values[i] = arg.Value
-	}
-	names, _ := settingsIn(statement, values)
+	names, _ := settingsIn(statement, valuesIn(args))
 	for _, name := range names {
 		if len(s.seen) < maxWatched && !slices.Contains(s.seen, name) {
 			s.seen, s.checked = append(s.seen, name), ""
 		}
 	}
+}
+
+func valuesIn(args []driver.NamedValue) []any {
+	values := make([]any, len(args))
+	for i, arg := range args {
+		values[i] = arg.Value
+	}
+	return values
 }
 
 func (s *sentry) BeforePlain(_ context.Context, _ sqlwork.Ask, statement string, args []driver.NamedValue) error {
@@ -42,8 +51,13 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.S
 		s.seen = nil
 	}
 	code, err := s.store.code(ctx)
-	if s.note(statement, args); err != nil || s.checked == code.version {
+	switch s.note(statement, args); {
+	case err != nil:
 		return "", err
+	case s.pool.Stats().MaxOpenConnections == 1 && (code.readsBuilt || readsBuiltName(statement, valuesIn(args))):
+		return "", errOnlySession
+	case s.checked == code.version:
+		return "", nil
 	}
 	// The server lists its own settings, with those of any extension that this session has loaded. The resets end with the statement.
 	var unlisted watched
