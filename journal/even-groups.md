@@ -57,7 +57,7 @@ After a majority has restarted, [silence is not an abort](silence-is-not-an-abor
 ## Checks
 
 - `verify/model/zones` finds 13 configurations safe, and two outcomes in 8 weakened ones.
-- The simulator plays every range of seeds again from 10,000,000,000, with four or six members. In a group of six a second disk is wiped beside the old one. It demands P4 of any majority of sound disks, with no service's help. 1,520 seeds passed, and none has ever failed.
+- The simulator plays every range of seeds again from 10,000,000,000, with four or six members. In a group of six a second disk is wiped beside the old one. It demands P4 of any majority of sound disks, with no service's help. 2,020 seeds passed, and none has ever failed.
 - `TestRandomSchedules` plays every kind of harm with even groups too.
 - The stories are the `TestAnEvenGroup…` in `internal/protocol`, among them those of check-10 and core-9. They catch the eight planted bugs in `verify/mutants/even.go`.
 - Odd groups gave the same counters before and after, in 110 seeds.

@@ -68,4 +68,4 @@ going back to between them. No seed has shown it. An abort that only a minority 
 ## Checks
 
 The model has 3,123 states with lost writes and 4,844 with lies, and nine weakened rules each fail. It now lets a service stay away for ever, and the list be dropped at any time. The simulator's power cut now forbids any abort of what any service has applied.
-Nine new planted bugs are in `verify/mutants/silence.go`.
+After the last change 2,000 fresh seeds passed with odd groups, and 500 with even ones. Nine new planted bugs are in `verify/mutants/silence.go`.
