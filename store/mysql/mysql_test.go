@@ -51,6 +51,10 @@ func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
 	dialect.AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, `SET GLOBAL rpl_semi_sync_master_enabled = 0`)
 }
 
+func TestNoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t *testing.T) {
+	dialect.NoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t, `SET GLOBAL rpl_semi_sync_master_enabled = 0`)
+}
+
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
 	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)
 }

@@ -57,6 +57,10 @@ func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
 	dialect.AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf()`)
 }
 
+func TestNoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t *testing.T) {
+	dialect.NoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf()`)
+}
+
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
 	dialect := dialect.Apart(t)
 	dialect.AKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t)

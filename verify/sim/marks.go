@@ -19,6 +19,7 @@ const (
 	copiesTurnedAway = "rival.CopiesTurnedAway"
 	lackedAMark      = "rival.LackedAMark"
 	lackedACommit    = "rival.LackedACommit"
+	failovers        = "rival.Failovers"
 )
 
 // Look and the two methods after it implement [coreparticipant.Marker].

@@ -1,9 +1,11 @@
 package sqlstore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/keelwright/keelwright"
@@ -27,10 +29,15 @@ func IdentityRow(identity uint64) []byte {
 type Anchor struct {
 	identity atomic.Uint64
 	mark     atomic.Pointer[keelwright.Epoch]
+
+	mu        sync.Mutex
+	run       string // of the server that the last new connection reached
+	failovers atomic.Uint64
 }
 
-// Identify takes the value of the identity's row, and returns the identity.
-func (a *Anchor) Identify(below []byte) (uint64, error) {
+// Identify takes the context of the store's Identity and the value of the identity's row, and returns the identity.
+func (a *Anchor) Identify(ctx context.Context, below []byte) (uint64, error) {
+	keelwright.CountFailovers(ctx, a.failovers.Load)
 	if len(below) != 12 {
 		return 0, errors.New("the store's identity in keelwright_floor is malformed")
 	}
@@ -46,15 +53,34 @@ func (a *Anchor) Raised(floors []keelwright.Epoch) {
 	}
 }
 
-// The ways in which the databases write bytes, given in hexadecimal.
-const (
-	PostgresBytes = `pg_catalog.decode('%x', 'hex')`
-	MariaDBBytes  = `X'%x'`
+// FailedOver takes a sign that the database may have gone back.
+func (a *Anchor) FailedOver() { a.failovers.Add(1) }
+
+func (a *Anchor) reached(run string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.run != "" && a.run != run {
+		a.FailedOver()
+	}
+	a.run = run
+}
+
+// A ProbeSyntax is what a [Probe] needs of its database's SQL.
+type ProbeSyntax struct {
+	bytes string // given in hexadecimal
+	run   string // a query for something that differs between two servers, and between two runs of one
+}
+
+// The syntaxes. The upper bits of UUID_SHORT are the second at which the server started.
+var (
+	PostgresProbe = ProbeSyntax{`pg_catalog.decode('%x', 'hex')`, `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::text`}
+	MariaDBProbe  = ProbeSyntax{`X'%x'`, `SELECT CONCAT_WS(' ', @@server_id, @@hostname, UUID_SHORT() >> 24) LIMIT 1`}
 )
 
 // A Probe is a new connection.
 type Probe struct {
-	Floors, Bytes string // the table's name, and one of the constants above
+	Floors string // the table's name
+	Syntax ProbeSyntax
 	// Query returns the one value that a query selects, as text. If the table is locked it may return [ErrMaintenance]. The
 	// connection is then let in, since the maintenance may be waiting for a part which only that can finish.
 	Query func(string) (string, error)
@@ -62,14 +88,20 @@ type Probe struct {
 	ForWork bool
 }
 
-// Check refuses a connection that leads to another database. It takes one statement.
+// Check refuses a connection that leads to another database, and counts one that leads to another server. It takes two
+// statements, since the first must not wait for maintenance.
 func (a *Anchor) Check(p Probe) error {
+	run, err := p.Query(p.Syntax.run)
+	if err != nil {
+		return fmt.Errorf("asking which server a new connection leads to: %w", err)
+	}
+	a.reached(run)
 	identity, mark := a.identity.Load(), a.mark.Load()
 	if identity == 0 {
 		return nil
 	}
 	has := func(series []byte, relation string, below []byte) string {
-		return fmt.Sprintf(`EXISTS (SELECT 1 FROM %s WHERE series = `+p.Bytes+` AND below %s `+p.Bytes+`)`, p.Floors, series, relation, below)
+		return fmt.Sprintf(`EXISTS (SELECT 1 FROM %s WHERE series = `+p.Syntax.bytes+` AND below %s `+p.Syntax.bytes+`)`, p.Floors, series, relation, below)
 	}
 	query := `SELECT CASE WHEN NOT ` + has(IdentitySeries, "=", IdentityRow(identity)) + ` THEN 'other'`
 	if p.ForWork && mark != nil {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
@@ -144,6 +146,97 @@ func (d *Dialect) AFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T, de
 			Eventually(t, "it commits on the standby", func() bool { return commit() == nil })
 			time.Sleep(2 * time.Second) // for the next mark
 			Check(t, errors.Join(commit(), service.Close()))
+		})
+	}
+}
+
+// A slowToConfirm store takes its time to say what it lacks, once it is told to. It hides all that a wrapper would.
+type slowToConfirm struct {
+	keelwright.WorkStore
+	slow *atomic.Bool
+}
+
+func (s slowToConfirm) Confirm(ctx context.Context, part keelwright.Part) error {
+	if s.slow.Load() {
+		time.Sleep(quiet)
+	}
+	return s.WorkStore.Confirm(ctx, part)
+}
+
+// NoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost promotes a standby that has the last mark. Clients are already trying, and
+// one of them repeats the key of the last commit.
+func (d *Dialect) NoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t *testing.T, desynchronize ...string) {
+	for name, lost := range map[string]bool{"control, it has everything": false, "it lacks the last commit": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			cluster, pair := keelwrighttest.New(t), d.Pair(t)
+			db, profile, slow := pair.Database(t), cluster.ServiceProfile("vessel"), new(atomic.Bool)
+			var proxies []*localdb.Proxy
+			var stopped []<-chan error
+			for range 2 {
+				store, proxy := db.Proxied()
+				service, err := keelwright.Start(ctx, profile, slowToConfirm{store.(keelwright.WorkStore), slow})
+				Check(t, err)
+				defer service.Close()
+				proxies, stopped = append(proxies, proxy), append(stopped, Go(service.Wait))
+			}
+			cluster.Await("vessel")
+			if lost {
+				db.Do(desynchronize...)
+			}
+			client, ops, key := cluster.Client(), []keelwright.Op{{Service: "vessel"}}, keelwright.Key("vessel", "order-1")
+			time.Sleep(time.Second)
+			for range 10 { // each replica raises its mark now, and not again for a second
+				_, _ = client.Commit(ctx, ops...)
+			}
+			if time.Sleep(quiet); lost {
+				Check(t, pair.Cut())
+			}
+			_, err := client.Exec(ctx, ops, key, keelwright.ReadYourWrites())
+			Check(t, errors.Join(err, pair.FailOver()))
+
+			trying, stop := context.WithCancel(ctx)
+			defer stop()
+			until := func(try func() error) <-chan error {
+				return Go(func() (err error) {
+					for err = try(); err != nil && trying.Err() == nil; err = try() {
+						time.Sleep(time.Millisecond)
+					}
+					return err
+				})
+			}
+			committed := until(func() error { _, err := client.Commit(trying, ops...); return err })
+			answered := until(func() error {
+				switch result, err := client.Exec(trying, ops, key); {
+				case err == nil && !result.Repeated:
+					t.Error("the key has committed twice")
+				case err != nil && !errors.Is(err, keelwright.ErrUnknown):
+					t.Errorf("the key has committed, and a try with it was told %v", err)
+				default:
+					return err
+				}
+				return nil
+			})
+			slow.Store(true)
+			for _, proxy := range proxies {
+				proxy.Redirect(pair.Standby.Address)
+				proxy.HangUp()
+			}
+			if !lost {
+				Check(t, errors.Join(<-committed, <-answered))
+				return
+			}
+			for _, ended := range stopped {
+				if err := <-ended; !errors.Is(err, keelwright.ErrWrongStore) {
+					t.Errorf("a replica ended with %v", err)
+				}
+			}
+			stop()
+			if <-answered; <-committed == nil {
+				t.Error("a database that lacks a commit has taken new work")
+			}
 		})
 	}
 }

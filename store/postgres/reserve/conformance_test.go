@@ -125,6 +125,10 @@ func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
 	dialect.Apart(t).AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf()`)
 }
 
+func TestNoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t *testing.T) {
+	dialect.Apart(t).NoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t, `ALTER SYSTEM SET synchronous_standby_names = ''`, `SELECT pg_reload_conf()`)
+}
+
 func TestAFailoverKeepsEveryVote(t *testing.T) { dialect.Apart(t).AFailoverKeepsEveryVote(t) }
 
 func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {

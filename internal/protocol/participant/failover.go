@@ -1,0 +1,42 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package participant
+
+import "github.com/keelwright/keelwright/internal/protocol"
+
+// A process was admitted for what one database server had. Another that takes its place may lack the last commits, so the
+// process is admitted afresh, as if it had restarted. Nothing that the new server has done is sent before that.
+
+type failover struct {
+	rechecking bool           // from a failover until the process has been admitted again
+	renewing   bool           // and its new mark waits for the running look
+	former     protocol.Epoch // its last mark before, whose count it may not have posted
+}
+
+// FailedOver says that the store's calls have begun to reach another server. It must come before the result of any that did.
+func (p *Participant) FailedOver() {
+	if s := p.sharing; s != nil {
+		s.rechecking, s.renewing, s.changed = true, true, true
+	}
+}
+
+// Rechecking reports whether the store has failed over, and has yet to show that it lacks nothing.
+func (p *Participant) Rechecking() bool { return p.sharing != nil && p.sharing.rechecking }
+
+// renewMark also looks for the parts that are in hand, since no acceptor need have accepted their commits yet.
+func (p *Participant) renewMark() {
+	s := p.sharing
+	if s.admitted {
+		s.former = s.own.Floor()
+	}
+	s.renewing, s.seen = false, nil
+	clear(s.others) // what was found of their marks was found elsewhere
+	s.begin()
+	for _, tx := range p.schedule.Scheduled() {
+		for _, part := range tx.parts {
+			if part.state == syncing || part.state >= waiting && (part.vote == nil || part.vote.Prepared) {
+				s.unchecked = append(s.unchecked, part.part())
+			}
+		}
+	}
+}
