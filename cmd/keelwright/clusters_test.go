@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,5 +94,30 @@ func TestAPartInAStoreThatNamesNoClusterNeedsAnOperatorsWord(t *testing.T) {
 	}
 	if err := s.serveUntilReady(filepath.Join(s.dir, "c/services/yard.toml"), db); !errors.Is(err, keelwright.ErrWrongStore) {
 		t.Errorf("Serve returned %v", err)
+	}
+}
+
+// Left to itself, the new cluster would commit a part whose every service holds it, whatever the old one had told the client.
+func TestAMoveDiscardsThePartsThatItGivesUp(t *testing.T) {
+	s := newShell(t)
+	moving.Lock()
+	defer moving.Unlock()
+	for _, cluster := range []string{"old", "new"} {
+		s.ok("init " + cluster + " --services yard --acceptors " + must(localcluster.FreeAddresses(1))[0])
+		s.start("serve -p "+cluster+"/acceptor-0/acceptor.toml", nil)
+	}
+	db, profile := openEmptyStore(t), filepath.Join(s.dir, "new/services/yard.toml")
+	old := must(keelwright.Start(s.ctx, filepath.Join(s.dir, "old/services/yard.toml"), unfinished{db}))
+	id := must(s.dial("old/client.toml").Commit(s.ctx, op("yard", "")))
+	old.Close()
+
+	_, word, _ := strings.Cut(s.serveUntilReady(profile, db).Error(), "KEELWRIGHT_STORE_MOVE=")
+	os.Setenv("KEELWRIGHT_STORE_MOVE", word)
+	defer os.Unsetenv("KEELWRIGHT_STORE_MOVE")
+	if err := s.serveUntilReady(profile, db); err != nil {
+		t.Fatal(err)
+	}
+	if err := db.Confirm(s.ctx, keelwright.Part{Tx: id, Service: "yard"}); !errors.Is(err, keelwright.ErrLost) {
+		t.Errorf("the part was to be aborted, and the store's Confirm returns %v", err)
 	}
 }
