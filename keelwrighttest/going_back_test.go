@@ -237,3 +237,65 @@ func (s markless) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 type declining struct{ keelwright.Store }
 
 func (declining) Prepare(context.Context, keelwright.Request) error { return keelwright.Decline("no") }
+
+// A counted store says when its standby has been promoted. If it is doomed, that happens as its next Prepare returns.
+type counted struct {
+	*replicated
+	doomed *atomic.Bool
+}
+
+func (s counted) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	keelwright.CountFailovers(ctx, func() uint64 {
+		if s.promoted.Load() {
+			return 1
+		}
+		return 0
+	})
+	return s.replicated.Identity(ctx, fresh)
+}
+
+func (s counted) Prepare(ctx context.Context, req keelwright.Request) error {
+	err := s.replicated.Prepare(ctx, req)
+	if s.doomed.Load() {
+		s.promoted.Store(true)
+	}
+	return err
+}
+
+func TestNoVoteFollowsAFailoverUntilNothingIsFoundLost(t *testing.T) {
+	t.Parallel()
+	for _, loses := range []string{"nothing", "a commit", "a part that has yet to vote"} {
+		t.Run("it loses "+loses, func(t *testing.T) {
+			t.Parallel()
+			cluster, store := keelwrighttest.New(t), counted{newReplicated(t), new(atomic.Bool)}
+			service := mustStart(t, cluster.ServiceProfile("vessel"), store)
+			cluster.Await("vessel")
+			resume := store.stall() // no check can end before that is called
+			if loses == "a commit" {
+				sell(t, cluster)
+				for slotsSold(t, store.DB) == 0 {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			store.doomed.Store(true)
+			store.promoted.Store(loses != "a part that has yet to vote")
+			resumed := time.Now().Add(300 * time.Millisecond)
+			time.AfterFunc(time.Until(resumed), resume)
+			_, err := cluster.Client().Commit(patiently(t), keelwright.Op{Service: "vessel"})
+			if err == nil && (loses == "a commit" || time.Now().Before(resumed)) {
+				t.Error("it has voted before it had shown that it lacks nothing")
+			}
+			if loses == "a commit" {
+				if err := service.Wait(); !needsGeneration(err, "1") {
+					t.Errorf("the service has stopped with %v", err)
+				}
+				return
+			}
+			cluster.Await("vessel")
+			sell(t, cluster)
+			if err := service.Close(); err != nil {
+				t.Errorf("no commit was lost, and the service has stopped with %v", err)
+			}
+		})
+	}
+}

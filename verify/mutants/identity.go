@@ -81,6 +81,12 @@ var identityBugs = []bug{
 	{"dead-replica-not-checked", "Nobody looks for the last commits of a replica that has died.", []edit{
 		{protocol, "required && w.wasLive && !w.Live", "false && w.wasLive && !w.Live"},
 	}},
+	{"vote-before-the-recheck", "A process votes after a failover, before it has been admitted again.", []edit{
+		{protocol, "!p.inSync && !p.Rechecking() &&", "!p.inSync &&"},
+	}},
+	{"lost-part-voted-for", "A part that a failover has lost before its vote still votes prepared.", []edit{
+		{protocol, "local.state == syncing {", "false {"},
+	}},
 
 	// Every part names its cluster.
 	{"any-tag-is-ours", "A part of another cluster is taken for our own.", []edit{
