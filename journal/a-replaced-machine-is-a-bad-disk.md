@@ -18,11 +18,19 @@ The patches themselves caused four known issues. We needed to know whether what 
    | It meets an empty disk and an old one. | 3 |
    | It meets an empty disk, and both groups reach two replicas of a service at once. | 2 |
 
-4. **The acceptors alone cannot do better.** Let C have accepted a commit that is on its way to B. In one history B gets it a moment later, and the two commit, as a majority does in every healthy commit.
+4. **Once the new machine votes in the old series, the acceptors alone cannot do better.** Let C have accepted a commit that is on its way to B. In one history B gets it a moment later, and the two commit, as a majority does in every healthy commit.
    In the other C is cut off and replaced, the group aborts, and B is then resumed from a snapshot of that first moment. B and C are in the same states and get the same messages in both. So they commit in both.
 
 Only the services could tell those two apart, if no commit were told until they had been asked a second time. That adds a round trip and a sync at each service to every commit, and makes a saved commit
 wait for a service that dies after its vote. That is no longer Paxos Commit, in which F+1 acceptors save a decision.
+
+## What a second reading found
+
+Steps 1 to 3 hold, so the guarantee is true as it is stated. Step 4 shows less than its heading says. Its second history needs the group to abort a transaction in which every
+service has voted prepared, while C's promise is missing. P3 allows that, but no promise demands it: P4 asks for a decision only when every service can be asked, and it could then be a commit.
+The group can abort only because the new machine votes in C's seat. If it abstained in the older series, the first and third rows would each have one bad disk, and be safe.
+
+So only the second row is beyond every design. The other two are the price of closing those series while a service is down, and an even group does not pay it.
 
 ## What follows
 

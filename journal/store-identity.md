@@ -78,7 +78,8 @@ These are counts. The times on `peak` are in [the results](../docs/results.md).
 | An idle service | One `Confirm` every 5 s |
 | A start, or a replica's death | One `Confirm` for each commit that the acceptors show, about 128 for each service and group, 32 at a time |
 | A part that is found in the store | One more `Recover`, if an abort or a ballot comes before its roster has been read |
-| A new SQL connection | One statement |
+| A new SQL connection | Two statements |
+| A failover or a restart of the database | What a start costs, for each replica |
 | An acceptor's checkpoint | Up to 128 records of about 45 bytes for each service |
 | An acceptor's sweep | Only the sessions of services whose marks have changed. It used to go through all of them each second. |
 
@@ -115,12 +116,13 @@ refusal is instead where the loss is: at a promoted standby that lacks something
 
 ## What is left
 
-These lose nothing more than the store has already lost, but can leave the loss unreported or reported late. A position in each vote would close the first three, at the price in the table above.
+These lose nothing more than the store has already lost, but can leave the loss unreported or reported late. Each needs a store that has lost a synced write. [A failover is now checked like a start](a-failover-is-a-start.md), and a position in each vote would close most of the rest, at the price in the table above.
 
-- A running service takes work for up to a second after its database has gone back, or makes one vote if it was idle. A key that the database has lost can commit again in that time.
+- If its store does not count failovers, or the database goes back within one run of its server, a running service takes work for up to a second, or makes one vote if it was idle. A key that the database has lost can commit again in that time.
 - A loss is missed at a start if every lost commit was overtaken by 128 parts that were prepared before it, and the store has its last mark.
-- It is missed if the only lost commit is saved after the store has been admitted, by a coordinator that was paused with the vote in hand. It is also missed if the process dies again before it learns that commit's outcome, and 128 more have followed.
-- A running process misses it if the database is exchanged with no failed call and no pause of 50 ms, has the last mark, and has every part that was still held.
+- It is missed if the only lost commit is saved after the store has been admitted, by a coordinator that had a dead process's vote in hand, and was paused or waiting for a slow service. It is also missed if the process dies again before it learns that commit's outcome, and 128 more have followed.
+- Such a process misses it if the database is exchanged with no failed call and no pause of 50 ms, has the last mark, and has every part that was still held.
+- With several groups, a process is admitted once a majority of any one has answered. The commits of a group that is slower, or away, are checked when they come.
 - The list of commits is not handed to a successor group. A service that is killed within a second of its last commit, and stays down while that group retires, is checked by its marks alone.
 - A commit that no acceptor accepted in ballot 0, and that the services' own reports completed, is not in the list.
 - A lost commit whose first proposal reaches an acceptor only after the operator's word can stop the service once more, if it restarts before that epoch closes.

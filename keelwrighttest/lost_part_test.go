@@ -161,11 +161,21 @@ type hesitant struct {
 }
 
 func (s hesitant) Confirm(ctx context.Context, part keelwright.Part) error {
-	if _, before := s.asked.LoadOrStore(part.Tx, true); !before && part.Tx[len(part.Tx)-2] == 0xff {
+	if _, before := s.asked.LoadOrStore(part.Tx, true); !before && invented(part.Tx) {
 		return errors.New("connection reset")
 	}
 	s.again.Store(part.Tx, true)
 	return s.DB.Confirm(ctx, part)
+}
+
+func invented(id keelwright.ID) bool { return string(id[16:24]) == "invented" }
+
+// Recover leaves only Confirm to say what became of such a part, as when a floor has passed it.
+func (s hesitant) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+	if invented(part.Tx) {
+		return keelwright.Record{}, keelwright.ErrForgotten
+	}
+	return s.DB.Recover(ctx, part, raise)
 }
 
 // After every acceptor has restarted, a lookup of an id that they have no record of is put to the services.
@@ -184,14 +194,11 @@ func TestAStoreThatFailsIsNotTakenToHaveDeniedACommit(t *testing.T) {
 		cluster.StartAcceptor(i)
 	}
 	cluster.Await("vessel")
-	for try := range byte(20) { // on a busy machine the acceptors may give up on the store first
-		id[len(id)-2], id[len(id)-1] = 0xff, try // so vessel is not its first service
-		if outcome, err := cluster.Client().Lookup(patiently(t), id); outcome != keelwright.Aborted {
-			t.Fatal(outcome, err)
-		}
-		if _, again := store.again.Load(id); again {
-			return
-		}
+	copy(id[16:], "invented")
+	if outcome, err := cluster.Client().Lookup(patiently(t), id); outcome != keelwright.Aborted {
+		t.Fatal(outcome, err)
 	}
-	t.Error("the store was never asked again")
+	if _, again := store.again.Load(id); !again {
+		t.Error("the store was never asked again")
+	}
 }

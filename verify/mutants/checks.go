@@ -38,6 +38,7 @@ var checks = []check{
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"tags of parts", []string{sdk}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
+	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/sha256"
+	"errors"
 	"hash/fnv"
 	"slices"
 
@@ -52,12 +53,20 @@ type Tenure struct {
 	Joined, Ours uint32
 }
 
+// maxTenures is more moves than any store makes.
+const maxTenures = 1 << 10
+
+var errEveryMark = errors.New("it calls a part forgotten in a series for which it was never given such a floor")
+
 // ReadTenure takes a function that reports whether the store has a mark.
 func ReadTenure(cluster string, has func(protocol.Epoch) (bool, error)) (t Tenure, err error) {
 	count := func(name string) (n uint32) {
 		for more := err == nil; more; {
 			if more, err = has(tenureMark(name, n+1)); more {
 				n++
+			}
+			if n > maxTenures {
+				more, err = false, errEveryMark
 			}
 		}
 		return n

@@ -26,7 +26,8 @@
 //  4. It goes on looking for the others' marks, and for its own last writes before it raises its mark again.
 //
 // A process that lacks something stops. If it has served, it first disputes the name, so that the others stop too,
-// and a restart does not forget it. One that has been superseded gets no work until it has asked again.
+// and a restart does not forget it. One that has been superseded gets no work until it has asked again, and
+// nor does one whose database has failed over.
 //
 // Package verify/model/marks checks these rules.
 package identity

@@ -9,6 +9,12 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
+func TestATenureIsNotReadForEverFromAStoreThatHasEveryMark(t *testing.T) {
+	if _, err := ReadTenure("live", func(protocol.Epoch) (bool, error) { return true, nil }); err == nil {
+		t.Error("the store was believed")
+	}
+}
+
 func numbered(n int) protocol.Part {
 	return protocol.Part{ID: protocol.ID{Epoch: protocol.Epoch{Number: uint32(n)}}, Service: "yard"}
 }
