@@ -80,7 +80,7 @@ These are counts. The times on `peak` are in [the results](../docs/results.md).
 | A part that is found in the store | One more `Recover`, if an abort or a ballot comes before its roster has been read |
 | A new SQL connection | Two statements |
 | A failover or a restart of the database | What a start costs, for each replica |
-| An acceptor's checkpoint | Up to 128 records of about 45 bytes for each service |
+| An acceptor's checkpoint | One record of up to 4.6 KB for each service |
 | An acceptor's sweep | Only the sessions of services whose marks have changed. It used to go through all of them each second. |
 
 **Availability.** A restored store, and a standby that lagged, keep their locks and take no work until an operator comes. So does a store whose name a thief has

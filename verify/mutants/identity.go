@@ -61,7 +61,7 @@ var identityBugs = []bug{
 		{protocol, "lg.binder.noteAccepted(r)", ""},
 	}},
 	{"last-commits-trimmed", "A checkpoint leaves out the latest commits.", []edit{
-		{protocol, "bd.log.append(protocol.Question{Part: part})", "_ = part"},
+		{protocol, "len(record.Body) > 0 {", "false {"},
 	}},
 	{"last-commits-outlast-the-word", "The commits that an operator has given up are still required.", []edit{
 		{protocol, "!bound || n.Generation > b.Generation {", "!bound {"},

@@ -88,6 +88,10 @@ func TestAnAcceptorRemembersTheLatestCommitsOnceEach(t *testing.T) {
 		want = append(want, numbered(n).ID)
 	}
 	commits.Add(want[len(want)-1])
+	var restored Commits
+	if restored.Restore(commits.Record("yard")); !slices.Equal(restored.All(), commits.All()) {
+		t.Errorf("the record of %v brings back %v", commits.All(), restored.All())
+	}
 	if got := commits.All(); !slices.Equal(got, want[len(want)-KeptCommits+1:]) {
 		t.Errorf("it has %v", got)
 	}
