@@ -114,6 +114,7 @@ class Quiet(WSGIRequestHandler):
 class Case(unittest.TestCase):
     def setUp(self) -> None:
         execute("CREATE TABLE IF NOT EXISTS notes (note text); DELETE FROM notes")
+        self.enterContext(keelwright.outside())  # for the test's own statements and calls, and not those of its threads
         self.vessel, self.billing = Process(self), Process(self, BILLING)
         self.kw = self.vessel.kw
 

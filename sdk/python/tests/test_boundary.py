@@ -9,6 +9,7 @@ import threading
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
@@ -22,7 +23,7 @@ from starlette.middleware.base import BaseHTTPMiddleware
 from starlette.requests import Request
 from starlette.responses import Response
 from starlette.routing import Mount, Route
-from support import BILLING, COUNT, INSERT, AsyncProcess, Case, async_process, joining, notes
+from support import BILLING, COUNT, INSERT, AsyncProcess, Case, async_process, execute, joining, notes
 
 import keelwright
 import keelwright.asgi
@@ -334,7 +335,7 @@ class Boundary(Routes):
 
 
 class Middleware(Routes):
-    """Middleware has no handle, so its writes are ordinary ones, wherever it stands and however it makes them."""
+    """Middleware has no handle, so its writes are ordinary ones. In front of ours, or in a thread with no context, it must say so."""
 
     def check_outside(self, client: httpx.Client, writes: list[str]) -> None:
         self.abort(get(client))
@@ -345,12 +346,12 @@ class Middleware(Routes):
         self.assertEqual(notes(), sorted([*3 * writes, "invoice", "invoice"]))
 
     def test_under_wsgi_it_is_outside_on_both_sides_of_ours(self) -> None:
-        write, threads = self.billing.write_plainly, self.enterContext(ThreadPoolExecutor(1))
+        said, threads = keelwright.outside()(self.billing.write_plainly), self.enterContext(ThreadPoolExecutor(1))
 
-        def counting(app: Any) -> Any:
+        def counting(app: Any, write: Callable[[str], None]) -> Any:
             def middleware(*request: Any) -> Iterator[bytes]:
                 write("before")
-                threads.submit(write, "pool").result()
+                threads.submit(said, "pool").result()
                 threads.submit(contextvars.copy_context().run, write, "context").result()
                 body = app(*request)
                 write("after")
@@ -358,27 +359,28 @@ class Middleware(Routes):
 
             return middleware
 
-        client = self.serve_wsgi(counting(keelwright.wsgi.Middleware(counting(self.wsgi(self.charge)), self.billing.kw)), bare=True)
+        behind = counting(self.wsgi(self.charge), self.billing.write_plainly)
+        client = self.serve_wsgi(counting(keelwright.wsgi.Middleware(behind, self.billing.kw), said), bare=True)
         self.check_outside(client, 2 * ["before", "pool", "context", "after"])
 
     def test_under_asgi_it_is_outside_on_both_sides_of_ours(self) -> None:
-        write = self.billing.write_plainly
+        said = keelwright.outside()(self.billing.write_plainly)
 
-        async def in_task() -> None:
-            write("task")
+        async def counting(write: Callable[[str], None], request: Request, call_next: Any) -> Any:
+            async def in_task() -> None:
+                write("task")
 
-        async def counting(request: Request, call_next: Any) -> Any:
             loop = asyncio.get_running_loop()
             (future := loop.create_future()).add_done_callback(lambda _: write("callback"))
             future.set_result(None)
             loop.call_later(0, write, "timer")
-            await asyncio.gather(in_task(), asyncio.to_thread(write, "thread"), run_in_threadpool(write, "pool"), loop.run_in_executor(None, write, "executor"))
+            await asyncio.gather(in_task(), asyncio.to_thread(write, "thread"), run_in_threadpool(write, "pool"), loop.run_in_executor(None, said, "executor"))
             return await call_next(request)
 
         app = Starlette(routes=[Mount("", self.asgi(self.charge))])
-        app.add_middleware(BaseHTTPMiddleware, dispatch=counting)
+        app.add_middleware(BaseHTTPMiddleware, dispatch=partial(counting, self.billing.write_plainly))
         app.add_middleware(keelwright.asgi.Middleware, kw=self.billing.kw)
-        app.add_middleware(BaseHTTPMiddleware, dispatch=counting)
+        app.add_middleware(BaseHTTPMiddleware, dispatch=partial(counting, said))
         self.check_outside(self.serve_asgi(app), 2 * ["callback", "timer", "task", "thread", "pool", "executor"])
 
     def test_a_handler_cannot_use_a_connection_that_middleware_has_taken(self) -> None:
@@ -396,7 +398,7 @@ class Middleware(Routes):
     def test_it_is_not_in_the_last_transaction_on_its_connection(self) -> None:
         async def front(http: Any, receive: Any, send: Any) -> None:
             if http["method"] == "GET":
-                await asyncio.to_thread(self.billing.write_plainly, "quota")
+                await asyncio.to_thread(execute, INSERT, "quota")  # which is refused only in a transaction's context
             await self.ours(self.asgi(Handle.may_do_nothing))(http, receive, send)
 
         client = self.serve_asgi(front)

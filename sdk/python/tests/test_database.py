@@ -57,7 +57,7 @@ class Handles(Case):
             await asyncio.to_thread(self.vessel.write, tx, "thread")
 
         self.check_joined(lambda tx: asyncio.run(work(tx)), ["default", "own", "thread"])
-        threads.submit(self.vessel.write_plainly, "next").result()  # the thread's next job
+        threads.submit(keelwright.outside()(self.vessel.write_plainly), "next").result()  # the thread's next job
         self.assertIn("next", notes())
 
     def test_a_batch_cannot_put_one_transactions_statement_in_anothers(self) -> None:

@@ -20,7 +20,8 @@ from ._errors import (
     UsageError,
 )
 from ._exchange import Part
-from ._scope import Handle, outside
+from ._ordinary import outside
+from ._scope import Handle
 from ._types import Key, Outcome, Payloads, Result
 
 __all__ = [

@@ -9,7 +9,7 @@ from typing import Any, TypeVar, overload
 from ._errors import UsageError
 from ._exchange import refuse_lazy
 from ._held import ADMITTED_KEY, Admitted
-from ._scope import Handle
+from ._scope import Handle, Ordinary
 
 _R = TypeVar("_R")
 
@@ -63,7 +63,8 @@ def _admitted(request: object) -> Admitted | None:
 @contextmanager
 def _part(admitted: Admitted | None) -> Iterator[Handle]:
     if admitted is None:
-        yield Handle(None)
+        with Ordinary() as handler:
+            yield Handle(None, handler)
     else:
         with admitted.begin() as scope:
             yield Handle(scope)

@@ -1,26 +1,49 @@
-"""Has psycopg refuse, inside a transaction, the statements that have not joined it, since no abort would undo them.
+"""Has psycopg refuse the statements that may have missed their transaction, since no abort would undo them.
 
-It is done for every connection in the process, because the dangerous one is that which the library has never been given, such as an ORM's own.
+Inside a transaction that is done for every connection in the process, because the dangerous one is that which the library has never been given,
+such as an ORM's own. A connection of the lent pool also refuses code that is not known to be outside.
 """
 
 import functools
+import inspect
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import psycopg
 
-from ._scope import refuse_in_transaction
+from ._ordinary import outside, refuse_unless_ordinary
+from ._scope import Ordinary, refuse_in_transaction
 
 NO_HANDLE = "this statement has no handle", "take its connection from db.connection(tx) or db.engine(tx)"
+
+taken: WeakKeyDictionary[Any, Ordinary | None] = WeakKeyDictionary()
+"""The connections that are out of a lent pool, each with the handler whose handle took it, if any. The pool's own callbacks have the others."""
 
 
 def _refusing(wait: Any) -> Any:
     @functools.wraps(wait)
-    def checked(*args: Any, **options: Any) -> Any:
-        refuse_in_transaction(*NO_HANDLE)
-        return wait(*args, **options)
+    def checked(conn: Any, *args: Any, **options: Any) -> Any:
+        if conn in taken:
+            refuse_unless_ordinary(*NO_HANDLE, taken.get(conn))
+        else:
+            refuse_in_transaction(*NO_HANDLE)
+        return wait(conn, *args, **options)
 
     return checked
 
 
+def _allowed(method: Any) -> Any:
+    def call(conn: Any) -> None:
+        with outside():
+            method(conn)
+
+    async def call_async(conn: Any) -> None:
+        with outside():
+            await method(conn)
+
+    return functools.wraps(method)(call_async if inspect.iscoroutinefunction(method) else call)
+
+
 for _kind in psycopg.Connection, psycopg.AsyncConnection:
     _kind.wait = _refusing(_kind.wait)  # type: ignore[method-assign]  # every exchange with the server passes through this
+    _kind.rollback = _allowed(_kind.rollback)  # type: ignore[method-assign]  # or the code that cleans up after a refusal would keep its connection

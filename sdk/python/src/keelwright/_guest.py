@@ -21,7 +21,8 @@ from ._cursor import cursor_for
 from ._either import blocking, blocking_context, entered, settled
 from ._errors import EndedError, UsageError, error_of
 from ._loan import LOST, STATES, Loan
-from ._scope import Scope, outside
+from ._ordinary import outside
+from ._scope import Scope
 from ._wire import Message
 
 _STATUSES = {state: status for status, state in STATES.items()}

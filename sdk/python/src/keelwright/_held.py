@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from ._errors import UsageError, describe
 from ._link import Link, logger
-from ._scope import Scope
+from ._scope import Ordinary, Scope
 from ._wire import LENGTH_HEADER, REFUSAL_HEADER, Message
 
 ADMITTED_KEY = "keelwright.admitted"  # in every request that has passed the middleware. It is None if there was no ticket.
@@ -33,8 +33,9 @@ class Response:
 class Admitted:
     """A request whose ticket the agent has accepted. Only one wrapped handler can act for it, and only until it is answered."""
 
-    def __init__(self, link: Link, reply: Message, request: str) -> None:
+    def __init__(self, link: Link, reply: Message, request: str, around: Ordinary) -> None:
         self._scope = Scope(link, reply, joined=True)
+        self._around = around  # the rest of the request
         self._request = request
         self._unclaimed = [True]  # pop is atomic, and the handler may be in another thread than the middleware
         self._joined = True
@@ -50,6 +51,7 @@ class Admitted:
         if not self._claim():
             why = "the handler was not run, since its request has been answered, or has run a joined handler already: wrap only the route's own"
             raise self._scope.fail(UsageError(why))
+        self._around.joined = self._scope
         return self._scope
 
     def end(self, response: Response) -> Message:

@@ -25,6 +25,7 @@ from psycopg.waiting import Wait
 from ._either import blocking, settled
 from ._errors import describe
 from ._link import Link, logger
+from ._ordinary import outside
 from ._wire import Message
 
 LOST = "08006"  # the SQLSTATE for a connection that has failed
@@ -74,11 +75,11 @@ class Loan:
             return
         self._started = True
         if self.loop:
-            task = asyncio.create_task(self._serve())
+            task = asyncio.create_task(self._serve_outside())
             _tasks.add(task)
             task.add_done_callback(_tasks.discard)
         else:
-            _thread.start_new_thread(blocking, (self._serve(),))  # Thread.start would have the reader wait for the new thread's turn
+            _thread.start_new_thread(blocking, (self._serve_outside(),))  # Thread.start would have the reader wait for the new thread's turn
 
     def _break(self) -> None:
         """Has the server roll the work back, and wakes whoever is waiting for it."""
@@ -93,6 +94,10 @@ class Loan:
         self.over = True
         self._link.loans.pop(self.number, None)
         self._link.send({"op": "ran", "loan": self.number, "error": {"cause": LOST, "reason": describe(error)}})
+
+    async def _serve_outside(self) -> None:
+        with outside():  # or the pool's connection would refuse the agent
+            await self._serve()
 
     async def _serve(self) -> None:
         try:

@@ -3,14 +3,15 @@
 import httpx
 
 from ._errors import describe
-from ._scope import Scope, refuse_in_transaction, scope_of
+from ._ordinary import refuse_unless_ordinary
+from ._scope import Scope, scope_of
 from ._wire import RECEIPTS_HEADER, REFUSAL_HEADER, Message
 
 __all__ = ["AsyncTransport", "Transport"]
 
 
 class Transport(httpx.BaseTransport):
-    """Calls one service, as in httpx.Client(transport=Transport("vessel")). With no transaction it is base unchanged."""
+    """Calls one service, as in httpx.Client(transport=Transport("vessel")). Outside any transaction it is base unchanged."""
 
     def __init__(self, service: str, base: httpx.BaseTransport | None = None) -> None:
         self._service = _checked(service)
@@ -104,7 +105,7 @@ def _scope_of(request: httpx.Request) -> Scope | None:
     usage = 'extensions={"keelwright": tx}'
     if "keelwright" in request.extensions:
         return scope_of(request.extensions["keelwright"], usage)
-    refuse_in_transaction("this request has no handle", f"give it {usage}")
+    refuse_unless_ordinary("this request has no handle", f"give it {usage}")
     return None
 
 

@@ -6,13 +6,14 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from sqlalchemy import Engine, NullPool, event
+from sqlalchemy import Engine, NullPool, Pool, event
 
 from ._agent import Agent
 from ._database import BaseDatabase
 from ._either import blocking, entered, settled
-from ._guard import NO_HANDLE
+from ._guard import NO_HANDLE, taken
 from ._guest import Guest, open_guest
+from ._ordinary import within
 from ._scope import Handle, refuse_in_transaction
 
 if TYPE_CHECKING:  # it needs greenlet, which an application with threads may not have
@@ -29,11 +30,12 @@ class Database(BaseDatabase):
     def __init__(self, kw: Agent, engine: Engine) -> None:
         self._engine = _checked(engine, is_async=False)
         super().__init__(kw, partial(_checkout, engine), is_async=False)
+        _watch(engine)
 
     def engine(self, tx: Handle) -> Engine:
         """Returns the engine, in the handle's transaction if it has one, as in Session(db.engine(tx))."""
         if not (scope := self._scope_of(tx, _USAGE)):
-            return self._engine
+            return _with_pool(self._engine, _HandlersPool(self._engine.pool, tx))
         return _connecting_by(self._engine, lambda: blocking(open_guest(scope, is_async=False)))
 
 
@@ -44,19 +46,46 @@ class AsyncDatabase(BaseDatabase):
         _checked(getattr(engine, "sync_engine", None), is_async=True)
         self._engine = engine
         super().__init__(kw, partial(_checkout, engine), is_async=True)
+        _watch(engine.sync_engine)
 
     def engine(self, tx: Handle) -> "AsyncEngine":
         if not (scope := self._scope_of(tx, _USAGE)):
-            return self._engine
+            return type(self._engine)(_with_pool(self._engine.sync_engine, _HandlersPool(self._engine.pool, tx)))
         connect = partial(self._engine.dialect.loaded_dbapi.connect, async_creator_fn=partial(open_guest, scope, is_async=True))
         return type(self._engine)(_connecting_by(self._engine.sync_engine, connect))
 
 
+def _watch(engine: Engine) -> None:
+    """Notes which connections are out of an engine's pool. A pool that dispose makes has the same listeners."""
+    event.listen(engine, "checkout", lambda _conn, record, _proxy: taken.update({record.driver_connection: None}))
+    event.listen(engine, "reset", lambda conn, _record, _state: taken.pop(engine.dialect.get_driver_connection(conn), None), insert=True)
+
+
+class _HandlersPool:
+    """The engine's pool, for a handler with no ticket. Its connections work in any thread, as they would with one."""
+
+    def __init__(self, pool: Pool, tx: Handle) -> None:
+        self._pool, self._handler = pool, tx._ordinary
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._pool, name)
+
+    def connect(self) -> Any:
+        with within(self._handler):  # for the pool's listeners
+            conn = self._pool.connect()
+        taken[conn.driver_connection] = self._handler
+        return conn
+
+
+def _with_pool(engine: Engine, pool: Any) -> Engine:
+    """The copy shares the engine's dialect, listeners, options and compiled statements."""
+    copied = copy.copy(engine)
+    copied.pool = pool
+    return copied
+
+
 def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
-    """The copy shares the engine's dialect, listeners, options and compiled statements, and has no way to reach its pool."""
-    joined = copy.copy(engine)
-    joined.pool = NullPool(connect, dialect=engine.dialect)
-    return joined
+    return _with_pool(engine, NullPool(connect, dialect=engine.dialect))
 
 
 def _checked(engine: Any, is_async: bool) -> Engine:

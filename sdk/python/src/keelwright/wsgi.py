@@ -1,7 +1,8 @@
 """WSGI middleware, which takes a request's ticket to its joined handler, and adds the receipts to the response."""
 
 import http.client
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack
 from typing import Any
 from urllib.parse import quote
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
@@ -11,12 +12,14 @@ from ._agent import Agent
 from ._errors import KeelwrightError
 from ._exchange import REQUEST_WAIT
 from ._held import ADMITTED_KEY, Admitted, Response, refused, unavailable
+from ._ordinary import within
+from ._scope import Ordinary
 
 __all__ = ["Middleware"]
 
 
 class Middleware:
-    """Wraps an application, as in app.wsgi_app = Middleware(app.wsgi_app, kw). Other requests pass through."""
+    """Wraps an application, as in app.wsgi_app = Middleware(app.wsgi_app, kw). It also lets each request's own code use the pool."""
 
     def __init__(self, app: WSGIApplication, kw: Agent) -> None:
         if not isinstance(kw, Agent):
@@ -25,24 +28,34 @@ class Middleware:
         self._kw = kw
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
-        environ.setdefault(ADMITTED_KEY, None)  # a mounted application may have the middleware too
-        if (ticket := environ.pop("HTTP_KEELWRIGHT_TICKET", None)) is None:
+        if environ.setdefault(ADMITTED_KEY, None):  # a mounted application may have the middleware too
             return self._app(environ, start_response)
+        if (ticket := environ.pop("HTTP_KEELWRIGHT_TICKET", None)) is None:
+            return self._serve_ordinary(environ, start_response)
         try:
-            with self._kw._working():
-                response = self._join(ticket, environ)
+            with self._kw._working(), Ordinary() as around, within(around):
+                response = self._join(ticket, around, environ)
         except KeelwrightError as error:
             response = unavailable(error)
         headers = [header for header in response.headers if not is_hop_by_hop(header[0])]  # WSGI leaves those to the server
         start_response(f"{response.status} {http.client.responses.get(response.status, 'Unknown')}", headers)
         return [b"".join(response.body)]
 
-    def _join(self, ticket: str, environ: WSGIEnvironment) -> Response:
+    def _serve_ordinary(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        with ExitStack() as stack:
+            with within(request := stack.enter_context(Ordinary())):
+                body = self._app(environ, start_response)
+            if type(body) in (list, environ.get("wsgi.file_wrapper")):  # these run no more of its code, and a server has faster ways to send them
+                return body
+            stack.pop_all()
+            return _Body(body, request)
+
+    def _join(self, ticket: str, around: Ordinary, environ: WSGIEnvironment) -> Response:
         link, request = self._kw._link(REQUEST_WAIT), f"{environ['REQUEST_METHOD']} {_target(environ)}"
         reply = link.ask({"op": "join", "ticket": ticket, "request": request})
         if "scope" not in reply:
             return refused(reply)
-        admitted = environ[ADMITTED_KEY] = Admitted(link, reply, request)
+        admitted = environ[ADMITTED_KEY] = Admitted(link, reply, request, around)
         try:
             response = self._hold(environ)
         except BaseException as raised:
@@ -69,6 +82,28 @@ class Middleware:
             if hasattr(body, "close"):
                 body.close()
         return response
+
+
+class _Body:
+    """A response whose code runs after the application has returned, and is still its request's."""
+
+    def __init__(self, body: Iterable[bytes], request: Ordinary) -> None:
+        self._body, self._request = body, request
+
+    def __iter__(self) -> Iterator[bytes]:
+        with within(self._request):
+            chunks = iter(self._body)
+        while True:
+            with within(self._request):
+                chunk = next(chunks, None)
+            if chunk is None:
+                return
+            yield chunk
+
+    def close(self) -> None:
+        with self._request, within(self._request):
+            if hasattr(self._body, "close"):
+                self._body.close()
 
 
 def _target(environ: WSGIEnvironment) -> str:

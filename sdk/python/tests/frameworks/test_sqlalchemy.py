@@ -1,6 +1,8 @@
 """SQLAlchemy's own ways of reaching a connection either join or are refused."""
 
 import asyncio
+import contextvars
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
@@ -91,6 +93,28 @@ class Engines(Case):
             for escape in escapes:
                 self.check_aborts(escaping(escape), r"no handle.*db\.engine\(tx\)")
 
+    def test_a_thread_with_no_context_can_use_the_engine_only_through_a_handle(self) -> None:
+        def write(engine: Any) -> None:
+            with Session(engine) as session, session.begin():
+                session.execute(NOTE, {"note": "a"})
+
+        @keelwright.joined
+        def route(tx: keelwright.Handle, request: object) -> None:
+            threads.submit(lambda: write(self.db.engine(tx).execution_options(isolation_level="AUTOCOMMIT"))).result()
+
+        def escaping(tx: Transaction) -> None:
+            write(self.db.engine(tx))
+            threads.submit(write, self.engine).result()
+
+        threads = self.enterContext(ThreadPoolExecutor(1))
+        for _ in range(2):
+            self.check_aborts(escaping, "in no request")
+            self.assertEqual(self.engine.pool.checkedout(), 0)  # type: ignore[attr-defined]
+            self.engine.dispose()
+        write(self.engine)  # so that the next borrower's connection is pinged first
+        route({"keelwright.admitted": None})
+        self.assertEqual(notes(), ["a", "a"])
+
     def test_a_session_that_is_left_open_aborts(self) -> None:
         def function(tx: Transaction) -> None:
             sessions.append(session := Session(self.db.engine(tx)))
@@ -113,6 +137,10 @@ class Engines(Case):
                     for name in [name async for name in await session.stream_scalars(select(Tally.name))]:
                         await session.execute(NOTE, {"note": name})
 
+            async def note(on: Any) -> None:
+                async with on.begin() as conn:
+                    await conn.execute(NOTE, {"note": "no ticket"})
+
             engine = create_async_engine(ENGINE_URL)
             async with keelwright.aio.Keelwright() as kw:
                 db, joins = keelwright.sqlalchemy.AsyncDatabase(kw, engine), False
@@ -120,7 +148,15 @@ class Engines(Case):
                     await kw.run(function)
                 joins = True
                 await kw.run(function, read_your_writes=True)
+
+                @keelwright.joined
+                async def route(tx: keelwright.Handle, request: object) -> None:
+                    await asyncio.create_task(note(db.engine(tx)), context=contextvars.Context())
+
+                await route({"keelwright.admitted": None})
+                with self.assertRaisesRegex(keelwright.UsageError, "in no request"):
+                    await asyncio.create_task(note(engine), context=contextvars.Context())
             await engine.dispose()
 
         asyncio.run(main())
-        self.assertEqual(notes(), ["a", "b"])
+        self.assertEqual(notes(), ["a", "b", "no ticket"])
