@@ -3,23 +3,25 @@ import type pg from "pg";
 import { UsageError } from "./errors.js";
 import { joinedCall } from "./fetch.js";
 import type { Pool } from "./pg.js";
-import type { Scope } from "./scope.js";
+import { type Ordinary, Scope } from "./scope.js";
 
 /** The only way into a transaction. It is given to each handler, and is good until that returns. */
 export class Handle {
+  readonly #place: Scope | Ordinary;
   readonly #scope?: Scope;
   readonly #pool?: Pool;
   readonly #fetch: typeof fetch;
   #db?: pg.Pool;
 
   /** @internal */
-  constructor(scope: Scope | undefined, using: { pool?: Pool; fetch?: typeof fetch }) {
-    this.#scope = scope;
+  constructor(place: Scope | Ordinary, using: { pool?: Pool; fetch?: typeof fetch }) {
+    this.#place = place;
+    this.#scope = place instanceof Scope ? place : undefined;
     this.#pool = using.pool;
     this.#fetch = using.fetch ?? ((...args) => fetch(...args));
   }
 
-  /** False for an HTTP request that carries no transaction. `db` is then the pool itself, and `fetch` is an ordinary one. */
+  /** False for an HTTP request that carries no transaction. The statements of `db` and the calls of `fetch` are then ordinary ones. */
   get joined(): boolean {
     return this.#scope !== undefined;
   }
@@ -35,7 +37,7 @@ export class Handle {
       const error = new UsageError({ message: "this Keelwright has no database: give it { pool }" });
       throw this.#scope?.fail(error) ?? error;
     }
-    return (this.#db ??= this.#scope ? this.#pool.joinedTo(this.#scope) : this.#pool);
+    return (this.#db ??= this.#pool.handleFor(this.#place));
   }
 
   /** Calls a service, which joins the transaction. The response is read whole, and no redirect is followed. */

@@ -4,7 +4,7 @@ export {
   KeelwrightError, RefusedError, UnappliedError, UnknownOutcomeError, UsageError,
 } from "./errors.js";
 export type { Handle } from "./handle.js";
-export type { Route } from "./join.js";
+export { ordinary, type Route } from "./join.js";
 export { type Handler, Keelwright, type Options, type Part } from "./keelwright.js";
 export { outside } from "./scope.js";
 export type { Bytes, Trace } from "./wire.js";

@@ -5,7 +5,7 @@ import type { ReadableStream } from "node:stream/web";
 
 import { Decline, describe, report, UsageError } from "./errors.js";
 import type { Link } from "./link.js";
-import { running, Scope } from "./scope.js";
+import { Ordinary, running, Scope } from "./scope.js";
 import { lengthHeader, type Message, refusalHeader, ticketHeader } from "./wire.js";
 
 /** Node's request or response, or a framework's object that has it as `raw`, as Fastify's do. */
@@ -15,16 +15,33 @@ export type Raw<T> = T | { raw: T };
 export type Route<R> = (request: R, response: Raw<ServerResponse>, next?: (error: unknown) => void) => Promise<Response | undefined>;
 
 /** Runs the application's handler, in a scope if the request has joined. */
-type Answer = (scope: Scope | undefined) => Response | Promise<Response>;
+type Answer = (place: Scope | Ordinary) => Response | Promise<Response>;
 
 const rawOf = <T extends object>(given: Raw<T>): T => ("raw" in given ? given.raw : given);
 const failed = 500;
+
+/**
+ * Middleware that lets the rest of a request use the pool itself, until its response has ended. A joined handler still cannot.
+ * Write `app.use(ordinary)` in Express, and `fastify.addHook("onRequest", ordinary)` in Fastify.
+ */
+export function ordinary(_request: unknown, response: Raw<ServerResponse>, next: () => void): void {
+  running.run(ordinaryOf(response), next);
+}
+
+const requests = new WeakMap<ServerResponse, Ordinary>();
+
+function ordinaryOf(response: Raw<ServerResponse>): Ordinary {
+  const outgoing = rawOf(response);
+  if (!requests.has(outgoing)) requests.set(outgoing, new Ordinary(outgoing));
+  return requests.get(outgoing)!;
+}
 
 /** Returns the response to a request, with the receipts of its part if it has a ticket. It throws what the handler threw. */
 export async function respond(request: Raw<IncomingMessage>, response: Raw<ServerResponse>, connect: () => Promise<Link>, answer: Answer): Promise<Response> {
   const incoming: IncomingMessage & { originalUrl?: string } = rawOf(request);
   const ticket = incoming.headers[ticketHeader];
-  if (ticket === undefined) return running.run("ordinary", () => checked(answer, undefined)).catch((thrown) => declined(thrown) ?? Promise.reject(thrown));
+  const around = ordinaryOf(response);
+  if (ticket === undefined) return running.run(around, () => checked(answer, around)).catch((thrown) => declined(thrown) ?? Promise.reject(thrown));
   let link: Link, joined: Message;
   try {
     link = await connect();
@@ -35,7 +52,8 @@ export async function respond(request: Raw<IncomingMessage>, response: Raw<Serve
   }
   if (!joined.scope) return new Response(joined.body, { status: joined.status, headers: joined.headers });
   removeTicket(incoming);
-  return handle(new Scope(link, joined.scope, joined.client), rawOf(response), answer);
+  around.joined = new Scope(link, joined.scope, joined.client);
+  return handle(around.joined, rawOf(response), answer);
 }
 
 async function handle(scope: Scope, outgoing: ServerResponse, answer: Answer): Promise<Response> {
@@ -64,8 +82,8 @@ async function handle(scope: Scope, outgoing: ServerResponse, answer: Answer): P
   return new Response(reply.body, reply);
 }
 
-async function checked(answer: Answer, scope: Scope | undefined): Promise<Response> {
-  const response: unknown = await answer(scope);
+async function checked(answer: Answer, place: Scope | Ordinary): Promise<Response> {
+  const response: unknown = await answer(place);
   if (response instanceof Response) return response;
   throw new UsageError({ message: "a handler that is wrapped by join must return a Response, such as Response.json(value)" });
 }

@@ -58,7 +58,7 @@ export class Keelwright {
     if (typeof options !== "object" || typeof socket !== "string" || !socket) {
       throw new TypeError("give the path of the Keelwright agent's socket as { socket }, or in the variable KEELWRIGHT_AGENT");
     }
-    if (options.pool && typeof options.pool.joinedTo !== "function") {
+    if (options.pool && typeof options.pool.handleFor !== "function") {
       throw new TypeError('the pool must be a Pool of "keelwright/pg", which refuses statements that would miss their transaction');
     }
     this.#options = { ...options, socket };
@@ -127,7 +127,7 @@ export class Keelwright {
   join<R extends Raw<IncomingMessage>>(handler: (request: R, tx: Handle) => Response | Promise<Response>): Route<R> {
     if (typeof handler !== "function") throw new TypeError("join needs a function");
     return (request, response, next) => {
-      const responding = respond(request, response, () => this.#link(requestWaitMs), (scope) => handler(request, new Handle(scope, this.#options)));
+      const responding = respond(request, response, () => this.#link(requestWaitMs), (place) => handler(request, new Handle(place, this.#options)));
       return deliver(this.#track(responding), response, next, (thrown) => this.#failed(thrown, "a route"));
     };
   }

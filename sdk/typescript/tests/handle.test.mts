@@ -108,7 +108,7 @@ test("a program that uses the pool itself inside a transaction fails at once, ev
   await assert.rejects(kw.run(() => db.query(insert, ["a"]).catch(() => {})), refused);
   await kw.serve({ vessel: async () => void (await db.query(insert, ["b"])) });
   await assert.rejects(kw.commit({ vessel: "" }), refused);
-  const earlier = await db.connect();
+  const earlier = await outside(() => db.connect());
   await assert.rejects(kw.run(() => earlier.query(insert, ["c"]).catch(() => {})).finally(() => earlier.release()), refused);
   assert.deepEqual(await notes(), []);
 });
@@ -156,8 +156,8 @@ test("a statement that the agent refuses aborts the try, even if its error is ig
 });
 
 test("a notification is not lost beside an open database transaction", async () => {
-  const listener = await db.connect();
-  await listener.query("LISTEN news");
+  const listener = await outside(() => db.connect());
+  await outside(() => listener.query("LISTEN news"));
   const heard = once(listener, "notification");
   await kw.run(async (tx) => {
     const client = await tx.db.connect();

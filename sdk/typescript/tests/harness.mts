@@ -6,7 +6,7 @@ import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, beforeEach, type TestContext } from "node:test";
 
-import { AbortedError, Decline, type Handle, Keelwright, type Options, type Transaction } from "keelwright";
+import { AbortedError, Decline, type Handle, Keelwright, type Options, outside, type Transaction } from "keelwright";
 import { Pool } from "keelwright/pg";
 import type pg from "pg";
 
@@ -16,14 +16,16 @@ export const kw = new Keelwright({ pool: db, onError: (thrown) => failures.push(
 export const billing = new Keelwright({ pool: db, socket: process.env.BILLING_AGENT, onError: (thrown) => failures.push(thrown) });
 
 export const insert = "INSERT INTO notes VALUES ($1)";
-export const notes = async () => (await db.query("SELECT note FROM notes ORDER BY note")).rows.map((row) => row.note);
+/** Runs one of the test's own statements. */
+export const plainly = (text: string, values?: unknown[], on: pg.Pool = db) => outside(() => on.query(text, values));
+export const notes = async () => (await plainly("SELECT note FROM notes ORDER BY note")).rows.map((row) => row.note);
 export const applied = { readYourWrites: true };
 export const call = (tx: Handle, url: string | Request, init?: RequestInit) => tx.fetch("billing", url, init);
 export const outcomeOf = (code: (tx: Transaction) => unknown, by = kw) =>
   by.run(code, applied).then(() => "committed", (error) => (error instanceof AbortedError ? "aborted" : Promise.reject(error)));
 
-await db.query("CREATE TABLE IF NOT EXISTS notes (note text)");
-beforeEach(() => db.query("DELETE FROM notes"));
+await plainly("CREATE TABLE IF NOT EXISTS notes (note text)");
+beforeEach(() => plainly("DELETE FROM notes"));
 after(() => Promise.all([kw.close(), billing.close()]).then(() => db.end()));
 
 /** Shows that some code is inside the transaction: it leaves nothing after an abort, and its notes after a commit. */

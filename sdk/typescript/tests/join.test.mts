@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import express from "express";
-import { Decline, type Handle, Keelwright } from "keelwright";
+import { Decline, type Handle, Keelwright, ordinary } from "keelwright";
 
 import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf } from "./harness.mjs";
 
@@ -121,7 +121,7 @@ test("a ticket that reaches a route with no wrapper gets no receipt, and the err
 });
 
 test("middleware is outside the transaction", async (t) => {
-  const url = await listen(t, app().use((_, __, next) => void db.query(insert, ["log"]).then(() => next()), noting("invoice")));
+  const url = await listen(t, app().use(ordinary, (_, __, next) => void db.query(insert, ["log"]).then(() => next()), noting("invoice")));
   assert.equal(await outcomeOf((tx) => call(tx, url).then(() => Promise.reject(new Decline("no")))), "aborted");
   assert.deepEqual(await notes(), ["log"]);
 });

@@ -7,18 +7,18 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { outside } from "keelwright";
 import pg from "pg";
 
-import { another, applied, db, insert, notes, outcomeOf } from "./harness.mjs";
+import { another, applied, insert, notes, outcomeOf, plainly } from "./harness.mjs";
 
 const noteRegion = "INSERT INTO notes VALUES (concat(current_setting('app.region', true), current_setting('app.desk', true)))";
 
 test("a pool's role and settings are obeyed", async (t) => {
-  await db.query(`CREATE ROLE clerk; CREATE SCHEMA tenant AUTHORIZATION clerk;
+  await plainly(`CREATE ROLE clerk; CREATE SCHEMA tenant AUTHORIZATION clerk;
     GRANT ALL ON keelwright_fence, keelwright_claim TO clerk; GRANT SELECT ON keelwright_floor TO clerk`);
   const [kw, pool] = another(t, { options: "-c search_path=tenant -c app.region=north", max: 1 });
   pool.on("connect", (client) => void client.query("SET timezone = 'Asia/Tokyo'; SET ROLE clerk"));
   const query = "SELECT concat_ws(' ', current_schema, current_user, current_setting('timezone'), current_setting('app.region', true)) AS it";
   const { values } = await kw.run(async (tx) => tx.setResult("it", (await tx.db.query(query)).rows[0].it), applied);
-  assert.deepEqual([String(values.it), (await pool.query(query)).rows[0].it], Array(2).fill("tenant clerk Asia/Tokyo north"));
+  assert.deepEqual([String(values.it), (await plainly(query, [], pool)).rows[0].it], Array(2).fill("tenant clerk Asia/Tokyo north"));
 });
 
 test("a pool with a higher isolation level, or for another database, is refused", async (t) => {
@@ -31,20 +31,20 @@ test("a pool with a higher isolation level, or for another database, is refused"
 
 test("a pool for a copy of the database is refused, though that has the store's tables", async (t) => {
   const url = process.env.DATABASE_URL!.replace(/\/\w*\?/, "/copy?");
-  await db.query("CREATE DATABASE copy");
+  await plainly("CREATE DATABASE copy");
   const [kw, pool] = another(t, { connectionString: url });
-  const tables = await db.query(`SELECT format('CREATE TABLE %I (%s)', relname, string_agg(format('%I %s', attname, atttypid::regtype), ', ' ORDER BY attnum)) AS sql
+  const tables = await plainly(`SELECT format('CREATE TABLE %I (%s)', relname, string_agg(format('%I %s', attname, atttypid::regtype), ', ' ORDER BY attnum)) AS sql
     FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace AND attnum > 0 AND NOT attisdropped GROUP BY relname`);
-  for (const { sql } of tables.rows) await pool.query(sql);
+  for (const { sql } of tables.rows) await plainly(sql, [], pool);
   await assert.rejects(kw.run((tx) => tx.db.query(insert, ["a"])), { message: /another server or database/ });
-  assert.deepEqual([await notes(), (await pool.query("SELECT FROM notes")).rowCount], [[], 0]);
+  assert.deepEqual([await notes(), (await plainly("SELECT FROM notes", [], pool)).rowCount], [[], 0]);
 });
 
 test("a value has the type that a pool's listener gives it", async (t) => {
   const [kw, pool] = another(t);
   pool.on("connect", (client) => client.setTypeParser(pg.types.builtins.INT8, Number));
   const deposit = async (on: pg.Pool) => on.query(insert, [(await on.query("SELECT 100::bigint AS balance")).rows[0].balance + 10]);
-  await deposit(pool); // a control
+  await outside(() => deposit(pool)); // a control
   await kw.run((tx) => deposit(tx.db), applied);
   assert.deepEqual(await notes(), ["110", "110"]);
 });
@@ -52,8 +52,8 @@ test("a value has the type that a pool's listener gives it", async (t) => {
 for (const event of ["connect", "acquire"] as const) {
   for (const setUp of [`SET "app"."region" = 'north'`, "SELECT set_config('app.' || 'region', 'north', false)", "SELECT choose('region')"]) {
     test(`a made-up setting is obeyed if the pool runs ${setUp} at ${event}`, async (t) => {
-      await db.query("CREATE OR REPLACE FUNCTION choose(name text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || name, 'north', false)$$");
-      t.after(() => db.query("DROP FUNCTION choose"));
+      await plainly("CREATE OR REPLACE FUNCTION choose(name text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || name, 'north', false)$$");
+      t.after(() => plainly("DROP FUNCTION choose"));
       const [kw, pool] = another(t);
       pool.on(event, (client) => void client.query(setUp));
       await kw.run((tx) => tx.db.query(noteRegion).then(() => tx.db.query(noteRegion)), applied);
@@ -64,11 +64,11 @@ for (const event of ["connect", "acquire"] as const) {
 
 test("a transaction has what the pool's connection has, as an ordinary statement would", async (t) => {
   const [kw, pool] = another(t, { max: 1 });
-  t.after(() => db.query("ALTER ROLE CURRENT_USER RESET app.region"));
+  t.after(() => plainly("ALTER ROLE CURRENT_USER RESET app.region"));
   for (const region of ["north", "south"]) {
-    await db.query(`ALTER ROLE CURRENT_USER SET app.region = '${region}'`);
-    (await pool.connect()).release(true); // the next connection is a new one
-    await pool.query("SELECT set_config($1, 'front', false)", ["app.desk"]); // long after it was set up
+    await plainly(`ALTER ROLE CURRENT_USER SET app.region = '${region}'`);
+    (await outside(() => pool.connect())).release(true); // the next connection is a new one
+    await plainly("SELECT set_config($1, 'front', false)", ["app.desk"], pool); // long after it was set up
     await kw.run((tx) => tx.db.query(noteRegion), applied);
   }
   assert.deepEqual(await notes(), ["northfront", "southfront"]);
@@ -76,8 +76,8 @@ test("a transaction has what the pool's connection has, as an ordinary statement
 
 test("a connection goes back to the pool as it came, after a commit and after an abort", async (t) => {
   const [kw, pool] = another(t, { max: 1 });
-  const session = async () => (await pool.query("SELECT pg_backend_pid(), array(SELECT name || setting FROM pg_settings WHERE name !~ '^plpgsql' ORDER BY 1)")).rows;
-  await pool.query("SET statement_timeout = '7s'; SET idle_in_transaction_session_timeout = '8s'");
+  const session = async () => (await plainly("SELECT pg_backend_pid(), array(SELECT name || setting FROM pg_settings WHERE name !~ '^plpgsql' ORDER BY 1)", [], pool)).rows;
+  await plainly("SET statement_timeout = '7s'; SET idle_in_transaction_session_timeout = '8s'", [], pool);
   const before = await session();
   assert.equal(await outcomeOf((tx) => tx.db.query(insert, ["a"]), kw), "committed");
   assert.equal(await outcomeOf((tx) => tx.db.query("SELECT 1 / 0"), kw), "aborted");
@@ -86,7 +86,7 @@ test("a connection goes back to the pool as it came, after a commit and after an
 
 test("a pool that has no connection to give fails the transaction, and the next one works", async (t) => {
   const [kw, pool] = another(t, { max: 1, connectionTimeoutMillis: 500 });
-  const held = await pool.connect();
+  const held = await outside(() => pool.connect());
   await assert.rejects(kw.run((tx) => tx.db.query(insert, ["a"])).finally(() => held.release()), { message: /pool gave no connection/ });
   await kw.run((tx) => tx.db.query(insert, ["b"]), applied);
   assert.deepEqual(await notes(), ["b"]);

@@ -2,9 +2,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { AbortedError, Keelwright } from "keelwright";
+import { AbortedError, Keelwright, outside } from "keelwright";
 import { Pool } from "keelwright/pg";
-import type pg from "pg";
+import pg from "pg";
 
 const scripts = Number(process.env.KEELWRIGHT_SCRIPTS ?? 40);
 const lines = readFileSync(new URL("../../../testdata/random.sql", import.meta.url), "utf8").trim().split("\n");
@@ -30,7 +30,7 @@ async function perform(pool: pg.Pool, seed: number): Promise<string[][]> {
 }
 
 test("random SQL gives the same results inside a transaction as on the database itself, or else one of the agent's own errors", async (t) => {
-  const db = new Pool({ connectionString: process.env.DATABASE_URL });
+  const db = new pg.Pool({ connectionString: process.env.DATABASE_URL });
   const pool = new Pool({ connectionString: process.env.DATABASE_URL, options: "-c search_path=north -c TimeZone=Asia/Tokyo -c app.zone=east" });
   const kw = new Keelwright({ pool });
   t.after(() => db.query("DROP SCHEMA north, south CASCADE").finally(() => Promise.all([kw.close(), db.end(), pool.end()])));
@@ -39,7 +39,7 @@ test("random SQL gives the same results inside a transaction as on the database 
   let alike = 0;
   for (let seed = 0; seed < scripts; seed++) {
     await db.query(reset);
-    const [before, want, after] = [await contents(), await perform(pool, seed), await contents()];
+    const [before, want, after] = [await contents(), await outside(() => perform(pool, seed)), await contents()];
     await db.query(reset);
     const tries: string[][][] = [];
     const committed = await kw.run(async (tx) => tries.push(await perform(tx.db, seed)), { readYourWrites: true })
