@@ -15,6 +15,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [go-boundary](go-boundary.md): A Go handler's part is one function, and a bare context is refused.
 - [node-boundary](node-boundary.md), [python-boundary](python-boundary.md) and [java-boundary](java-boundary.md): The same contract in each library.
 - [search-joined-work](search-joined-work.md): A search of joined work in Go and the SQL stores, and the six wrong answers that it found.
+- [lost-context](lost-context.md): Why the lent pool refuses code that cannot say whose it is, in Python and Node.
 - [real-session](real-session.md): Joined SQL runs on the real PostgreSQL session, and the store asks the server what happened.
 - [lending-a-connection](lending-a-connection.md): A library lends the agent a connection, in place of the proxy.
 - [mariadb-checked-at-open](mariadb-checked-at-open.md): MariaDB is checked at `Open` and by the server, and not for each statement.

@@ -19,6 +19,7 @@ None of them gave an error, and each passed a test with one caller.
   That costs a Prisma client for each request: the load test's 230 calls took 2.7 s with Prisma and 1.8 s with `pg`, in one run on a shared machine.
 
 The context is kept only to refuse. It refuses the pool itself inside a transaction, so an old program fails at its first query. It refuses a handle in another request's context, since a handle in a shared variable works until two requests overlap.
+Code with no context at all is [refused by the pool too](lost-context.md).
 A queue that runs one request's job in another's context is refused too, though its handle is right. That is loud, and `outside` around the queue mends it.
 
 ## Knex on its own connection

@@ -35,10 +35,7 @@ The context variable is kept only to refuse. The agent's rule, that a handler mu
 | --- | --- |
 | A `connection_class` of ours for the pool, and listeners on the one engine (`e3d7d488`) | It patches nothing, but misses the connection that matters: one that the library was never given, as in [lang-201](bugs/lang-201-knex-on-its-own-connection.md). |
 | Wrapping `wait` in psycopg's two classes, only to refuse (`03cd57d4`) | Chosen. It covers every pool and ORM on psycopg 3, and the pool needs no option. One listener on SQLAlchemy's `Engine` class covers its other drivers. |
-| Go's rule: refuse any statement whose context does not say whose it is | It would also catch a thread with no context. But every start-up script, job, executor and pool's own worker would need `outside()`, on any connection in the process. Not built. |
-
-**What is left.** Plain work in a thread that lacks the handler's context is not refused, and nor is another driver. `loop.run_in_executor` is such a thread again, since [its patch](bugs/lang-120-run-in-executor-wrote-outside.md) is gone.
-A statement there that has the handle joins.
+| Go's rule: refuse any statement whose context does not say whose it is | Left out at first, since every job and pool's worker in the process would need `outside()`. A thread with no context then wrote outside, so it was [added for the lent pool](lost-context.md). |
 
 ## A handle that is a psycopg connection
 

@@ -1,6 +1,6 @@
 # lang-120. In Python, what `run_in_executor` wrote survived an abort
 
-**The patch is gone.** A statement now joins through its handle, in any thread, and a program for the old interface fails at once. See [the Python boundary](../python-boundary.md#refusing-what-has-no-handle).
+**The patch is gone.** A statement now joins through its handle, in any thread, and a program for the old interface fails at once. A plain statement there is refused by the lent pool. See [work that has lost its context](../lost-context.md).
 
 **How it showed.** An `async` handler gave its blocking query to `loop.run_in_executor`. The row was committed at once, and stayed after the abort. With `asyncio.to_thread` it was undone. Found from a lead of the tester of the agent and its libraries.
 
