@@ -15,7 +15,7 @@ between database transactions, and relied on `PREPARE TRANSACTION` to uncover on
 | Refuse the spellings of `SET` that are known | It was the first fix. It missed routines, and any spelling that it lacks commits a wrong value. |
 | **Put back only what some text shows to be local, and refuse any other change** | Chosen. The server names each setting that has changed. A spelling that the store lacks now costs a refusal. |
 
-Text that shows a setting for the session, in a statement or in code that it names, overrules that evidence for the rest of the work. It costs no round trip. One test had let a hidden `SET LOCAL` commit, and now wants its refusal.
+Text that shows a setting for the session, in a statement or in code that it names, overrules that evidence for the rest of the work. It costs no round trip. The first form wanted a known name after each `SET`, and so missed a quoted one; now only strings need that. One test had let a hidden `SET LOCAL` commit, and now wants its refusal.
 
 What is left needs three things at once: SQL that no text shows makes a setting for the session, other text makes the same one locally, and it is undone before the vote. The guide says so.
 

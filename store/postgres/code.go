@@ -129,7 +129,7 @@ func (s *Store) readCode() (*code, error) {
 			setters = append(setters, name)
 		}
 		names, builds := settingsIn(text, nil)
-		if sqlwork.Mentions(text, "set") && c.showsSession(sqlwork.Postgres.Scan(text), false) {
+		if sqlwork.Mentions(text, "set") && c.showsSession(sqlwork.Postgres.Scan(text), false, false) {
 			forSession = append(forSession, name)
 		} else {
 			c.local = withLocal(c.local, text, names)

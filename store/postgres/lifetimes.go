@@ -50,17 +50,26 @@ func (c *code) setsSession(sql string, args []any) bool {
 	if !sqlwork.Mentions(sql, "set_config", "pg_settings") && !slices.ContainsFunc(sqlwork.Postgres.Beginnings(sql), isSuspect) {
 		return false // which saves scanning each UPDATE
 	}
-	return c.showsSession(sqlwork.Postgres.Scan(sql), slices.Contains(args, any(true)) && !slices.Contains(args, any(false)))
+	return c.showsSession(sqlwork.Postgres.Scan(sql), givesOnlyTrue(args), false)
 }
 
-// showsSession also takes the body of a routine. It is told whether a parameter that is a boolean must be true.
-func (c *code) showsSession(t sqlwork.Tokens, givenTrue bool) bool {
+// givesOnlyTrue reports whether a statement's boolean parameter must be true. A library passes on only those that are text.
+func givesOnlyTrue(args []any) bool {
+	has := func(values ...any) bool {
+		return slices.ContainsFunc(values, func(value any) bool { return slices.Contains(args, value) })
+	}
+	return has(true, "true") && !has(false, "false", "f", "off")
+}
+
+// showsSession also takes the body of a routine. Strings that may be run could be prose, so there SET counts only before a setting's name.
+func (c *code) showsSession(t sqlwork.Tokens, givenTrue, inStrings bool) bool {
 	var strung []string
 	runsStrings := t.Has("execute")
 	for i, token := range t {
 		begins, next := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)), t.At(i+1)
+		isSetting := c.settable[next] || spellings[next] != "" || next == "all" || strings.Contains(next+t.At(i+2), ".")
 		switch {
-		case begins && (token == "set" || token == "reset") && (c.settable[next] || spellings[next] != "" || next == "all" || t.At(i+2) == "."),
+		case begins && (token == "set" || token == "reset") && !slices.Contains([]string{"local", "transaction", "constraints"}, next) && (isSetting || !inStrings),
 			token == "update" && (next == "pg_settings" || t.At(i+3) == "pg_settings"),
 			token == "set_config" && next == "(" && !endsWithTrue(t[i+2:], givenTrue):
 			return true
@@ -70,7 +79,7 @@ func (c *code) showsSession(t sqlwork.Tokens, givenTrue bool) bool {
 			strung = append(strung, strings.ReplaceAll(token[1:], "''", "'"))
 		}
 	}
-	return runsStrings && strung != nil && c.showsSession(sqlwork.Postgres.Scan(strings.Join(strung, "\n;")), false)
+	return runsStrings && strung != nil && c.showsSession(sqlwork.Postgres.Scan(strings.Join(strung, "\n;")), false, true)
 }
 
 // endsWithTrue takes what follows a call's opening bracket, and reports whether its last argument is true.

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 )
@@ -130,6 +129,8 @@ func TestASessionSettingThatIsUndoneIsNotLostInSilence(t *testing.T) {
 	const write = `INSERT INTO counts VALUES (gen_random_uuid(), concat('0', current_setting('app.n', true), current_setting('app.hidden', true))::int)`
 	for _, set := range []string{
 		`SET app.n = '%s'`,
+		`SET "app.n" = '%s'`,
+		`DO $$ BEGIN EXECUTE 'SET "app.n" = ''%s'''; END $$`,
 		`SELECT set_config('app.n', concat('%s', current_setting('app.none', true)), false)`,
 		`SELECT set_config('app.n', '%s', 1 = 0)`,
 		`DO $$ BEGIN IF true THEN SET app.n = '%s'; END IF; END $$`,
@@ -167,9 +168,6 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 	} {
 		for _, when := range []string{"inside", "before", "before, in a pool of one"} {
 			t.Run(c.name+"/"+when, func(t *testing.T) {
-				if strings.HasPrefix(c.name, "named nowhere") && strings.HasSuffix(when, "pool of one") {
-					knownbug.Fails(t, "sql-450")
-				}
 				call := `SELECT chore()`
 				if strings.HasSuffix(c.name, "by an operator") {
 					call = `SELECT ### 1`
@@ -178,14 +176,17 @@ func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 					call = `SELECT in_c(text) FROM chores`
 				}
 				outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+				defer outside.Do(`DROP SCHEMA ` + outside.Name() + ` CASCADE`) // the other cases share its catalog
 				outside.Do(`CREATE TABLE chores AS SELECT $$`+c.set+`$$ AS text`,
 					`CREATE FUNCTION chore() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM chores); END'`,
 					`CREATE FUNCTION chores(int) RETURNS void LANGUAGE sql AS 'SELECT chore()'`, `CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = chores)`,
-					`CREATE FUNCTION nowhere(text) RETURNS text RETURN concat(current_setting($1 || '.nowhere', true))`, `CREATE OPERATOR #@# (RIGHTARG = text, FUNCTION = nowhere)`,
-					`CREATE VIEW amounts AS SELECT ('0' || concat(current_setting('app' || '.nowhere', true)))::int AS n`,
 					// This stands for an extension, of which the store knows only the name.
 					`CREATE FUNCTION in_c(text, OUT word text, OUT int, OUT int) RETURNS SETOF record LANGUAGE internal AS 'ts_stat1'`,
 					`CREATE FUNCTION amount() RETURNS int RETURN ('0' || current_setting('app.in_code'))::int`)
+				if strings.HasPrefix(c.name, "named nowhere,") { // any of these gets a pool of one refused, which would hide the other cases
+					outside.Do(`CREATE FUNCTION nowhere(text) RETURNS text RETURN concat(current_setting($1 || '.nowhere', true))`, `CREATE OPERATOR #@# (RIGHTARG = text, FUNCTION = nowhere)`,
+						`CREATE VIEW amounts AS SELECT ('0' || concat(current_setting('app' || '.nowhere', true)))::int AS n`)
+				}
 				var err error
 				db := serve(t, cluster, outside.DSN)
 				conn := execer(db)
