@@ -35,7 +35,7 @@ func (c *checker) checkAdmissions(all []*transaction) {
 	for service, losses := range c.storeLosses {
 		for _, loss := range losses {
 			if i := slices.IndexFunc(all, func(tx *transaction) bool { return tx.wentWith(loss) }); i >= 0 {
-				c.checkRefused(loss, all[i], asks[service])
+				c.checkRefused(loss, all[i], asks[service], all)
 			}
 		}
 	}
@@ -58,7 +58,7 @@ func (tx *transaction) wentWith(loss event) bool {
 
 // checkRefused wants a store that lacks a commit to be given no work before the operator's word, and its service to
 // stop within five seconds of reaching a majority.
-func (c *checker) checkRefused(loss event, lost *transaction, asks []time.Duration) {
+func (c *checker) checkRefused(loss event, lost *transaction, asks []time.Duration, all []*transaction) {
 	service := loss.Node
 	next := func(k kind) time.Duration {
 		if i := slices.IndexFunc(c.admissions[service], func(e event) bool { return e.Kind == k && e.At > loss.At }); i >= 0 {
@@ -72,11 +72,19 @@ func (c *checker) checkRefused(loss event, lost *transaction, asks []time.Durati
 		checks += agentSuffix
 	}
 	from := min(c.nextBoot(checks, loss.At), loss.At+noticeTime)
+	_, onDatabase := databases[c.stores[service]]
+	votedMeanwhile := func(tx *transaction) bool {
+		ask, _ := tx.first(asked, service, "")
+		vote, ok := tx.first(voted, service, prepared)
+		return ok && ask.At > loss.At && vote.At < word
+	}
 	switch {
 	case stop == forever:
 		c.fail(lossRefused, lost.Tx, "%s's store had lost it, and was never refused", service)
 	case anyBetween(asks, from, word):
 		c.fail(lossRefused, lost.Tx, "%s's store had lost it, and was given work before the operator's word", service)
+	case onDatabase && slices.ContainsFunc(all, votedMeanwhile): // such a store sees its failover, even while it runs
+		c.fail(lossRefused, lost.Tx, "%s's database had lost it, and voted before the operator's word", service)
 	case c.waited(loss.At, stop, need{asker: service, minted: loss.At}) > goodSpell:
 		c.fail(lossRefused, lost.Tx, "%s's store had lost it, and was refused only after %v%s", service, stop-loss.At, c.machineDuring(stop-goodSpell, stop))
 	default:

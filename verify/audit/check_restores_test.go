@@ -63,3 +63,11 @@ func TestAStoreThatGoesBackExcusesOnlyItsOwnPart(t *testing.T) {
 		})
 	}
 }
+
+func TestADatabaseThatHasGoneBackGivesNoVoteEvenToARunningService(t *testing.T) {
+	const record = `0 a0 joined; 9 c begun tx=t0; 9.1 c told aborted tx=t0; 10 c begun; 10.1 s asked; 10.4 s voted prepared; 10.5 c told committed;
+		12 s store-lost since=10.35; 12.1 s asked tx=t0; 12.2 s voted prepared tx=t0; 13 s turned-away`
+	for store, want := range map[string]string{"postgres": lossRefused, "plain": ""} {
+		expectViolations(t, parse(t, record), settings{Stores: map[string]string{"s": store}}, want)
+	}
+}

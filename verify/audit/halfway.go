@@ -17,11 +17,12 @@ const (
 	handlerFailed   = "failed"
 	handlerPanicked = "panicked"
 	replyFailed     = "answered with a server error"
+	leftOpen        = "left a database transaction open"
 	notWrapped      = "had no wrapper"
 	noContext       = "wrote with a bare context"
 )
 
-var waysToHalt = []string{handlerFailed, handlerPanicked, replyFailed, notWrapped, noContext}
+var waysToHalt = []string{handlerFailed, handlerPanicked, replyFailed, leftOpen, notWrapped, noContext}
 
 func haltedBy(way string) string { return "handlers that " + way }
 
@@ -53,7 +54,13 @@ func (a application) stopHalfway(rw http.ResponseWriter, req *http.Request, payl
 		return
 	}
 	kwhttp.Join(req, func(ctx context.Context) error {
-		if way == noContext {
+		if way == leftOpen {
+			tx, err := a.db.BeginTx(ctx, nil)
+			if err == nil {
+				tx.ExecContext(ctx, insertion(run))
+			}
+			return err
+		} else if way == noContext {
 			ctx = context.Background()
 		}
 		a.db.ExecContext(ctx, insertion(run))
