@@ -26,7 +26,7 @@ What is left needs three things at once: SQL that no text shows makes a setting 
 | A handler wrote 200 and then declined. Its caller went on, and the others committed without it. With 500, the try went on although the guide promised an abort. | A decline counted without regard to what the caller was told. | It lets the try go on only with a status such as 409, in Go and in the agent. |
 | A function returned with a `sql.Tx` open, as when `Commit` follows `Join`. That was rolled back, and the others committed. | The end of a part did not ask the store whether it was finished. | The try aborts, as in the agent. A transaction whose own context has ended counts as rolled back, since `database/sql` does that in the background. |
 | A call whose body could not be read did not fail the try. | It returned before it was counted. | It is counted. |
-| A counter of 10 had 3 held, was reloaded by `DELETE` and `INSERT`, and had 13 after the abort. | The guard covered only `UPDATE`. | `DELETE` and `TRUNCATE` need `keelwright.adjusting` too. To truncate one partition by its own name is still not seen. |
+| A counter of 10 had 3 held, was reloaded by `DELETE` and `INSERT`, and had 13 after the abort. | The guard covered only `UPDATE`. | `DELETE` and `TRUNCATE` need `keelwright.adjusting` too. Only a superuser's event trigger could see a table dropped, or guard a partition that is made later against `TRUNCATE`. |
 | One store's pool, given another's service, wrote to that one's database. | The pool never asked whose work it had. | It is refused. |
 
 A review of the changed tests found one more. With a pool of one connection, a setting that was made outside under a name that no text shows did not reach a joined statement that read it by a built name. Such a pool

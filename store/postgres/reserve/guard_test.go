@@ -168,6 +168,15 @@ func TestWritingBackACounterLosesNoReservation(t *testing.T) {
 	h.wantNumber(freeOnAurora, 15)
 }
 
+func TestACountersPartitionIsGuardedToo(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL) PARTITION BY LIST (name)`, `CREATE TABLE fleet PARTITION OF vessels DEFAULT`)
+	h.ok(reserve.Migrate(t.Context(), h.DSN, slots))
+	_, err := h.Exec(`TRUNCATE fleet`)
+	h.want(err, errFailed, "could lose reservations")
+	h.Do(adjusting + `TRUNCATE fleet`)
+}
+
 func TestACountersGuardOutlivesAChangeOfItsColumn(t *testing.T) {
 	h := newHarbor(t)
 	app, err := h.Conn(t.Context())
