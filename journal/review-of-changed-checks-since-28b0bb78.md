@@ -13,9 +13,9 @@ and nor did P4 when a transaction's services are up.
 
 | change | why it was weaker | now |
 | --- | --- | --- |
-| `TestASettingThatNoTextShowsIsObeyedOrRefused`, the nine cases "before" | They use a `sql.Conn`, which is now refused whatever it has run. So they could no longer fail. | Restored with a pool of one connection. Four fail, three of them with a wrong value, and all four pass at `28b0bb78`: [sql-450](bugs/sql-450-a-pools-unnamed-setting-is-lost.md). |
+| `TestASettingThatNoTextShowsIsObeyedOrRefused`, the nine cases "before" | They use a `sql.Conn`, which is now refused whatever it has run. So they could no longer fail. | Restored with a pool of one connection. Four fail, three of them with a wrong value, and all four pass at `28b0bb78`: [sql-450](bugs/sql-450-a-pools-unnamed-setting-is-lost.md), since fixed. |
 | The agent's `session_test.go` went with the proxy | Many of its tests were about SQL, and not about the proxy: cursors, read-only and failed transactions, deferred triggers' settings, `lastval`, `set_config`'s parameters and a failover. | Ported in `lent_sessions_test.go`. Two scripts now abort: [lang-250](bugs/lang-250-harmless-statements-end-the-work.md). |
-| The audit's threaded Python moved from Flask's own server to two processes of gunicorn | It is a lighter workload, for scenarios that failed by [lang-12](bugs/lang-12-threaded-python-collapses.md), which has since become worse for one process. | `libraries-one-python-process` has the workload and faults of the scenario that failed. The other scenarios keep gunicorn. |
+| The audit's threaded Python moved from Flask's own server to two processes of gunicorn | It is a lighter workload, for scenarios that failed by [lang-12](bugs/lang-12-threaded-python-collapses.md), which has since become worse for one process. | `libraries-one-python-process` has the workload and faults of the scenario that failed. It was not run in this review. The other scenarios keep gunicorn. |
 | The simulator let a robbed store be turned away at any time | It used to be for five seconds after the revocation. The decision allows one more refusal, and not any number. | One word must be enough. It passes. |
 | `TestASettingIsNotLostInCodeThatIsReachedIndirectly` lost its control | A store that refused all 21 ways would have passed. | Harmless code must commit again. It passes. |
 | MariaDB: `TestAnAbortUndoesAWriteAfterASlowMigration` and `TestAPartIsFinishedWhileAMigrationOfItsProcedureWaits` were removed | Both promises outlive their mechanism, since a user with `SUPER` can still change an engine. | Restored, and both pass. The first has only the change of engine, since its five other migrations need a table that `Open` refuses. |
@@ -82,3 +82,23 @@ and nor did P4 when a transaction's services are up.
 | The random SQL of each library | as strict | The seeds, comparisons and floors are the same. |
 | Node's and Python's tests of patched frameworks | narrowed | A handler that throws must commit nothing, whatever the framework answers. |
 | Java's tests | stricter | Three that allowed a refusal, or were skipped when they failed, now demand the value. |
+
+## The fixes that came later, up to b154afbd
+
+Their product code was read too. The rule about which settings may be put back (43579825) brought two new bugs, which c114e3f9 fixed.
+`SET "app.n" = 7`, with its name quoted, was lost and 0 committed. And through the agent, `set_config($1, $2, $3)` was refused, which a restored test caught.
+A counter's guard against `TRUNCATE` missed partitions, until b154afbd. None was found in the check after a failover, the acceptors' record of commits,
+or the libraries' rule for lost contexts, which were only read.
+
+| change | verdict | why |
+| --- | --- | --- |
+| A `sql.Tx` that is left open aborts the try, in the stores' tests and the audit | stricter | The old case is kept, with a context that ends. |
+| The audit allows no vote after a database has gone back | stricter | |
+| O15 is excused after a replacement and then a majority's restart | narrowed | The rule was changed after it failed, to the guarantee's own words. With no such restart it still fails. |
+| The guarantees list waits in a group that has retired after a replacement | weaker, and not decided | `28b0bb78` did not have them. The audit does not excuse them, so no check is weaker. |
+| sql-450 is refused only for a pool of one connection | narrowed | `28b0bb78` refused it for any pool. A larger plain pool may also give another session, so it is a limit. |
+| Through the agent, `set_config`'s `true` must be text | narrowed | A boolean parameter worked at `28b0bb78`. It is now refused if another database transaction follows, as the changelog says. |
+| A local setting that no text shows is refused | narrowed | One case used to commit without it. |
+| Reservations' tests delete a counter's row with `adjusting` | as strict | They reach the same guards as before. |
+| `TestAStoreThatFailsIsNotTakenToHaveDeniedACommit` asks the first service | stricter | It has one try, where it had twenty. |
+| Node's and Python's tests say `outside` for their own statements | as strict | The rows that they want are the same. |
