@@ -18,11 +18,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/storage/archive"
 	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/internal/transport"
+	"github.com/keelwright/keelwright/internal/wire"
 )
 
 func (g *group) path(i int, elem ...string) string {
@@ -161,6 +163,12 @@ func logLacks(dir string, h history) bool {
 		return false // it was trimmed meanwhile
 	}
 	log, err := wal.Open(fs, "log", wal.Options{}, func(_ uint64, record []byte) error {
+		var m protocol.Message
+		if new(wire.Decoder).Decode(record, func(decoded protocol.Message) { m = decoded }) == nil {
+			if _, ok := m.(protocol.Request); ok { // a service's latest commits, from which no list can be made
+				return nil
+			}
+		}
 		for id := range h {
 			if bytes.Contains(record, id[12:]) {
 				return errors.New("it has one")
