@@ -47,7 +47,7 @@ func (l *loan) Return(broken bool) { l.returned, l.broken = true, broken }
 
 // join begins work on the loan, and runs the application's statements.
 func (l *loan) join(t *testing.T, store *postgres.Store, statements ...string) (keelwright.Work, error) {
-	work, err := store.BeginOn(t.Context(), l, "yard", keelwright.WorkInfo{})
+	work, err := store.BeginOn(t.Context(), postgres.NewLender(1), l, "yard", keelwright.WorkInfo{})
 	if err != nil {
 		return nil, err
 	}
@@ -121,4 +121,33 @@ func TestAnApplicationThatFreezesAtTheVoteKeepsNoLock(t *testing.T) {
 		t.Error("it voted prepared, or the connection went back to its pool")
 	}
 	sqltest.Eventually(t, "the lock is free", func() bool { return db.Number(`SELECT pg_try_advisory_xact_lock(32)::int`) == 1 })
+}
+
+// If new transactions could take all of a pool, it would fill with work that waits for another service's pool.
+func TestNewTransactionsLeaveHalfOfALentPoolForThoseUnderWay(t *testing.T) {
+	db, lender := dialect.Database(t), postgres.NewLender(4)
+	store, n := open(t, db.DSN, postgres.NoHandler), byte(0)
+	begin := func(first bool) (keelwright.Work, error) {
+		n++
+		info := keelwright.WorkInfo{First: first}
+		info.Name[0] = n
+		work, err := store.BeginOn(t.Context(), lender, lend(t, db.DSN), "yard", info)
+		if err == nil {
+			t.Cleanup(work.Discard)
+		}
+		return work, err
+	}
+	one, err := begin(true)
+	sqltest.Check(t, err)
+	_, err = begin(true)
+	sqltest.Check(t, err)
+	if _, err := begin(true); !errors.Is(err, keelwright.ErrNoRoom) {
+		t.Fatalf("with half of the pool lent, a new transaction got %v", err)
+	}
+	later, err := begin(false)
+	sqltest.Check(t, err)
+	one.Discard()
+	later.Discard()
+	_, err = begin(true) // the room has come back
+	sqltest.Check(t, err)
 }

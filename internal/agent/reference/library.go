@@ -51,7 +51,11 @@ func (lib *Library) stayConnected(ctx context.Context, socket string) error {
 	}
 	defer l.socket.Close()
 	defer context.AfterFunc(ctx, func() { l.socket.Close() })()
-	hello, err := l.ask(stream.Request{Op: "hello", Version: stream.Version, Lends: lib.pool != nil})
+	greeting := stream.Request{Op: "hello", Version: stream.Version}
+	if lib.pool != nil {
+		greeting.Lends, greeting.Connections = true, int(lib.pool.Stat().MaxConns())
+	}
+	hello, err := l.ask(greeting)
 	if err != nil {
 		return err
 	}

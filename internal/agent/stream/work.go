@@ -21,7 +21,7 @@ type work struct {
 
 // A borrower is a store that can do work on an application's connection.
 type borrower interface {
-	BeginOn(context.Context, postgres.Loan, string, keelwright.WorkInfo) (keelwright.Work, error)
+	BeginOn(context.Context, *postgres.Lender, postgres.Loan, string, keelwright.WorkInfo) (keelwright.Work, error)
 }
 
 type callerKey struct{}
@@ -45,9 +45,9 @@ func (s *store) begin(ctx context.Context, service string, info keelwright.WorkI
 	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil {
 		w.holder = s.server.handlers.pick(ctx.Done(), service)
 	}
-	if records, ok := s.WorkStore.(borrower); ok && w.holder != nil && w.holder.lends.Load() {
+	if records, ok := s.WorkStore.(borrower); ok && w.holder != nil && w.holder.lender.Load() != nil {
 		w.loan = w.holder.newLoan()
-		w.Work, err = records.BeginOn(ctx, w.loan, service, info)
+		w.Work, err = records.BeginOn(ctx, w.holder.lender.Load(), w.loan, service, info)
 	} else {
 		w.Work, err = s.WorkStore.Begin(ctx, service, info)
 	}

@@ -204,7 +204,9 @@ export class Keelwright {
     while (!this.#closing) {
       const link: Link = (this.#dialled = new Link(this.#options.socket, this.#options.pool, (event) => this.#handle(link, event)));
       try {
-        link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(this.#options.pool) });
+        const { pool } = this.#options;
+        const connections = pool && Math.min(pool.options.max, 1 << 20); // which may be Infinity
+        link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(pool), connections });
         if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
         if (!this.#closing) this.#ready = link;
         await link.closed;

@@ -13,11 +13,11 @@ keep_the_interpreter_lock()
 class BaseDatabase:
     """Lends a pool's connections to an agent."""
 
-    def __init__(self, kw: Agent, checkout: Checkout, is_async: bool) -> None:
+    def __init__(self, kw: Agent, checkout: Checkout, size: int, is_async: bool) -> None:
         if not isinstance(kw, Agent):
             raise TypeError("a Database takes a Keelwright, and then the application's pool or engine")
         self._kw, self._checkout, self._is_async = kw, checkout, is_async
-        kw._lend(self._begin_loan)
+        kw._lend(self._begin_loan, size)
 
     def _begin_loan(self, link: Link, number: int) -> Loan:
         if self._is_async and not self._kw._loop:

@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from sqlalchemy import Engine, NullPool, Pool, event
+from sqlalchemy import Engine, NullPool, Pool, QueuePool, event
 
 from ._agent import Agent
 from ._database import BaseDatabase
@@ -29,7 +29,7 @@ class Database(BaseDatabase):
 
     def __init__(self, kw: Agent, engine: Engine) -> None:
         self._engine = _checked(engine, is_async=False)
-        super().__init__(kw, partial(_checkout, engine), is_async=False)
+        super().__init__(kw, partial(_checkout, engine), _size_of(engine.pool), is_async=False)
         _watch(engine)
 
     def engine(self, tx: Handle) -> Engine:
@@ -45,7 +45,7 @@ class AsyncDatabase(BaseDatabase):
     def __init__(self, kw: Agent, engine: "AsyncEngine") -> None:
         _checked(getattr(engine, "sync_engine", None), is_async=True)
         self._engine = engine
-        super().__init__(kw, partial(_checkout, engine), is_async=True)
+        super().__init__(kw, partial(_checkout, engine), _size_of(engine.pool), is_async=True)
         _watch(engine.sync_engine)
 
     def engine(self, tx: Handle) -> "AsyncEngine":
@@ -112,3 +112,10 @@ async def _checkout(engine: Any) -> AsyncIterator[Any]:
         finally:
             if driver.closed:
                 await settled(conn.invalidate())
+
+
+def _size_of(pool: Pool) -> int:
+    """Returns the most connections that a pool opens, or 0 if it has no limit."""
+    if not isinstance(pool, QueuePool) or pool._max_overflow < 0:
+        return 0
+    return pool.size() + pool._max_overflow

@@ -29,6 +29,7 @@ final class Agent {
 
   private volatile Link link;
   private volatile DataSource pool;
+  private volatile int connections;
   private volatile List<String> services = List.of();
   private volatile String whyAbsent = "it has not been tried yet";
   private volatile boolean closed;
@@ -71,9 +72,9 @@ final class Agent {
 
   private void greet(Link next) throws IOException, InterruptedException {
     whyAbsent = "it is running, but has not reached its cluster";
-    next.ask(next.hello()); // it may take long, so the lock is not held
+    next.ask(next.hello(connections)); // it may take long, so the lock is not held
     synchronized (serving) {
-      services = Link.strings(next.ask(next.hello()).path("services"));
+      services = Link.strings(next.ask(next.hello(connections)).path("services"));
       if (!handlers.isEmpty()) {
         next.ask(serveRequest());
       }
@@ -115,15 +116,16 @@ final class Agent {
     }
   }
 
-  void lend(DataSource only) {
+  void lend(DataSource only, int size) {
     synchronized (serving) {
       if (pool != null) {
         throw new IllegalStateException("this Keelwright has a pool already, and a transaction has one connection at a service: use one pool, and SET LOCAL ROLE");
       } else if (services.isEmpty()) {
         throw new IllegalStateException("the Keelwright agent has no database: start it with --service and --postgres");
       }
+      connections = size;
       pool = only;
-      tell(link.hello());
+      tell(link.hello(connections));
     }
   }
 

@@ -20,6 +20,8 @@ import javax.sql.DataSource;
  * says whether the transaction may have committed. That is also so if the thread is interrupted.
  */
 public final class Keelwright implements AutoCloseable {
+  private static final int USUAL_POOL = 10; // HikariCP's default
+
   static final System.Logger LOG = System.getLogger(Keelwright.class.getPackageName());
 
   /** Runs handlers, asynchronous calls and the agent's statements. It needs no limit, since the agent limits the work in progress. */
@@ -157,18 +159,29 @@ public final class Keelwright implements AutoCloseable {
    *     before its handler runs, on another thread. So whatever depends on the caller, such as a tenant, must wrap the result.
    */
   public DataSource lend(DataSource pool) {
-    return lend(pool, hook -> false);
+    return lend(pool, USUAL_POOL);
   }
 
   /**
-   * Is {@link #lend(DataSource)} for an application with hooks that Spring runs after a commit. Inside a transaction they
+   * Is {@link #lend(DataSource)} for a pool of another size than ten. JDBC has no way to ask, and the agent must know it to keep
+   * some connections for transactions that are under way.
+   */
+  public DataSource lend(DataSource pool, int connections) {
+    return lend(pool, connections, hook -> false);
+  }
+
+  /**
+   * Is {@link #lend(DataSource, int)} for an application with hooks that Spring runs after a commit. Inside a transaction they
    * run before the outcome is known, and again if the try is repeated, so by default such a commit is refused.
    *
    * @param mayRunEarly is given each such {@code TransactionSynchronization}. Allow those that only clean up. See journal/java-boundary.md.
    */
-  public DataSource lend(DataSource pool, Predicate<Object> mayRunEarly) {
+  public DataSource lend(DataSource pool, int connections, Predicate<Object> mayRunEarly) {
+    if (connections < 1) {
+      throw new IllegalArgumentException("give the most connections that the pool may have, which cannot be " + connections);
+    }
     var joining = new JoiningDataSource(agent, Objects.requireNonNull(pool, "pool"), new EarlyHooks(Objects.requireNonNull(mayRunEarly, "mayRunEarly")));
-    agent.lend(pool);
+    agent.lend(pool, connections);
     return joining;
   }
 

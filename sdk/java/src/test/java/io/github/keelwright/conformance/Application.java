@@ -35,7 +35,7 @@ public final class Application {
 
   private Application(Keelwright keelwright) {
     this.keelwright = keelwright;
-    this.script = new Script(keelwright.lend(Database.pool(System.getenv("KEELWRIGHT_TEST_DATABASE"))));
+    this.script = new Script(keelwright.lend(Database.pool(System.getenv("KEELWRIGHT_TEST_DATABASE")), Database.CONNECTIONS));
   }
 
   public static void main(String[] args) throws Exception {

@@ -8,6 +8,8 @@ import javax.sql.DataSource;
 
 /** The application's own pool, of connections to a private server that listens only on a Unix socket. */
 final class Database {
+  static final int CONNECTIONS = 16;
+
   private Database() {}
 
   /** Takes a connection string in either of libpq's forms. */
@@ -19,7 +21,7 @@ final class Database {
     pool.addDataSourceProperty("socketFactory", UnixSockets.class.getName());
     pool.addDataSourceProperty("socketFactoryArg", parameter(source, "host", "") + "/.s.PGSQL.5432");
     pool.setMinimumIdle(1);
-    pool.setMaximumPoolSize(16);
+    pool.setMaximumPoolSize(CONNECTIONS);
     pool.setInitializationFailTimeout(-1); // it connects in the background, since the server may be down
     return new HikariDataSource(pool);
   }
