@@ -2,11 +2,11 @@ package library
 
 import (
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/agent/conform/script"
 	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
 // lockLimit is the promise that work which is not prepared holds its locks for three seconds at most, and time to notice.
@@ -69,7 +69,7 @@ var boundaryCases = []testCase{
 }
 
 func (t *trial) whilePaused(n *node, f func()) {
-	n.app.Signal(syscall.SIGSTOP)
-	defer n.app.Signal(syscall.SIGCONT)
+	n.app.Signal(subprocess.Pause)
+	defer n.app.Signal(subprocess.Resume)
 	f()
 }
