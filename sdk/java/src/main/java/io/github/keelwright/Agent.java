@@ -57,7 +57,7 @@ final class Agent {
   private void stayConnected() {
     try {
       for (; !closed; Thread.sleep(RECONNECT_PAUSE_MS)) {
-        try (var next = new Link(socket, () -> pool, this::handle)) {
+        try (var next = new Link(socket, () -> pool, () -> connections, this::handle)) {
           greet(next);
           next.awaitClose();
           Keelwright.LOG.log(Level.WARNING, "lost the Keelwright agent at {0}; reconnecting", socket);
@@ -72,9 +72,9 @@ final class Agent {
 
   private void greet(Link next) throws IOException, InterruptedException {
     whyAbsent = "it is running, but has not reached its cluster";
-    next.ask(next.hello(connections)); // it may take long, so the lock is not held
+    next.ask(next.hello()); // it may take long, so the lock is not held
     synchronized (serving) {
-      services = Link.strings(next.ask(next.hello(connections)).path("services"));
+      services = Link.strings(next.ask(next.hello()).path("services"));
       if (!handlers.isEmpty()) {
         next.ask(serveRequest());
       }
@@ -125,7 +125,7 @@ final class Agent {
       }
       connections = size;
       pool = only;
-      tell(link.hello(connections));
+      tell(link.hello());
     }
   }
 
