@@ -78,3 +78,9 @@ The server counted flushes. The libraries' probes came on top of the first two r
 Each round trip on a loan also crosses the agent's socket, and each of the application's statements crosses it twice. Under the proxy each statement crossed loopback once.
 
 The first count of the catalog's mentions was 0 for the prototype, because the private server logged nothing. The case now also wants to find the store's own reads as it opens.
+
+## Headroom, added after the audit
+
+The first version kept no headroom in a lent pool, since the agent could not see its size. The audit's scenarios with libraries then committed 4 to 6% of their bookings, and did not recover:
+each pool was full of work that waited for another. Now `hello` gives the size, and loans pass the same `Headroom` as a store's own connections (928b3838).
+The agent's `--connections` would not have done, since its default of 32 is above that of every common pool. JDBC has no way to ask, so in Java the size is an argument.

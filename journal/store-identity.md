@@ -114,6 +114,18 @@ refusal is instead where the loss is: at a promoted standby that lacks something
 - **Tell a thief's word from its holder's.** They have one key. So no revocation changes a name.
 - **Tell whose an untagged part is,** if one address leads to two clusters' databases. Nothing in the part says. That ends when the parts of 28b0bb78 have finished.
 
+## What it costs in time
+
+`peak` and `harborline` for 15 s on 32 cores, alternating with 28b0bb78 after a warm-up. The figures are each run's p99 in ms, and include the rule for presumed aborts, which adds nothing to a commit.
+
+| build | `peak` | `peak` at 28b0bb78 | `harborline` | `harborline` at 28b0bb78 |
+| --- | --- | --- | --- | --- |
+| f808f827, with a log record for each remembered commit | 19.6, 19.2, 16.1 | 14.1, 12.7, 12.1 | 118, 115, 103 | 44, 45, 43 |
+| c934154e, with one for each service | 17.2, 13.7, 14.8 | 16.3, 312, 13.1 | 46, 47, 49 | 48, 45, 44 |
+
+Counting had made the first look free. But a checkpoint comes every five seconds, on the acceptor's one thread, and 51,200 records stopped all commits for 26 to 35 ms.
+Every fifth second stood out in the report. The cause of the one run at 312 ms was not traced. CPU for each booking is 1 to 3% higher on `peak`, and the same on `harborline`.
+
 ## What is left
 
 These lose nothing more than the store has already lost, but can leave the loss unreported or reported late. Each needs a store that has lost a synced write. [A failover is now checked like a start](a-failover-is-a-start.md), and a position in each vote would close most of the rest, at the price in the table above.

@@ -30,7 +30,8 @@ class Load(Case):
             def function(tx: keelwright.Transaction) -> None:
                 desk.write(tx, name)
                 first = client.post(f"/tallies/{name}", **joining(tx)).raise_for_status().json()
-                second = client.post(f"/tallies/{name}", params={"fail": 1} if ending == "bug" else {}, **joining(tx))  # whose failure is ignored
+                # Its failure is ignored. It closes its connection, or one worker that had accepted the first few would serve every order.
+                second = client.post(f"/tallies/{name}", params={"fail": 1} if ending == "bug" else {}, headers={"Connection": "close"}, **joining(tx))
                 if ending == "declined":
                     raise keelwright.Decline("sold out")
                 tx.set_result("counts", f"{first['n']} {second.is_success and second.json()['n']}")
