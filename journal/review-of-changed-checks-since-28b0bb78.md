@@ -83,22 +83,28 @@ and nor did P4 when a transaction's services are up.
 | Node's and Python's tests of patched frameworks | narrowed | A handler that throws must commit nothing, whatever the framework answers. |
 | Java's tests | stricter | Three that allowed a refusal, or were skipped when they failed, now demand the value. |
 
-## The fixes that came later, up to b154afbd
+## The fixes that came later, up to 8eb99abc
 
 Their product code was read too. The rule about which settings may be put back (43579825) brought two new bugs, which c114e3f9 fixed.
 `SET "app.n" = 7`, with its name quoted, was lost and 0 committed. And through the agent, `set_config($1, $2, $3)` was refused, which a restored test caught.
 A counter's guard against `TRUNCATE` missed partitions, until b154afbd. None was found in the check after a failover, the acceptors' record of commits,
-or the libraries' rule for lost contexts, which were only read.
+the headroom of a lent pool, or the libraries' rule for lost contexts, which were only read.
 
 | change | verdict | why |
 | --- | --- | --- |
 | A `sql.Tx` that is left open aborts the try, in the stores' tests and the audit | stricter | The old case is kept, with a context that ends. |
 | The audit allows no vote after a database has gone back | stricter | |
 | O15 is excused after a replacement and then a majority's restart | narrowed | The rule was changed after it failed, to the guarantee's own words. With no such restart it still fails. |
-| The guarantees list waits in a group that has retired after a replacement | weaker, and not decided | `28b0bb78` did not have them. The audit does not excuse them, so no check is weaker. |
+| Waits in a group that has retired after a replacement | as strict | `28b0bb78` did not have them. They are a known issue, and the audit does not excuse them. |
 | sql-450 is refused only for a pool of one connection | narrowed | `28b0bb78` refused it for any pool. A larger plain pool may also give another session, so it is a limit. |
 | Through the agent, `set_config`'s `true` must be text | narrowed | A boolean parameter worked at `28b0bb78`. It is now refused if another database transaction follows, as the changelog says. |
 | A local setting that no text shows is refused | narrowed | One case used to commit without it. |
 | Reservations' tests delete a counter's row with `adjusting` | as strict | They reach the same guards as before. |
 | `TestAStoreThatFailsIsNotTakenToHaveDeniedACommit` asks the first service | stricter | It has one try, where it had twenty. |
 | Node's and Python's tests say `outside` for their own statements | as strict | The rows that they want are the same. |
+| `TestALostArchiveIsCopiedAgain` passes over a service's latest commits in the log | as strict | No list can be made from that record, so the lists must still come from the other members. |
+| Python's load test closes each order's connection | as strict | More workers get orders, and the assertions are the same. |
+
+In Go, a context that was kept from `Outside` commits by itself inside `Run`. That is a limit: the program has said so, and no library can tell that
+statement from another goroutine's. A request's context, beside a `Run` that was given a bare one, is not shown to be a limit. Nothing there has said
+"outside", and `Run` could refuse a bare context as the database does.
