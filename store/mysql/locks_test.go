@@ -59,22 +59,24 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 	dialect := dialect.Apart(t)
 	const isClosed = `SELECT closed FROM voyages WHERE id = 1 `
 	for name, check := range map[string]string{
-		"control":                             isClosed + "FOR UPDATE",
-		"LOCK IN SHARE MODE":                  isClosed + "LOCK IN SHARE MODE",
-		"in a procedure":                      "CALL is_closed",
-		"in a trigger":                        "INSERT INTO inquiries VALUES (1) RETURNING 0",
-		"in a new procedure":                  "CALL made_later()",
-		"built":                               "EXECUTE IMMEDIATE '" + isClosed + "LOCK IN SHARE MODE'",
-		"in a view":                           "SELECT closed FROM closing",
-		"in a trigger, with a modifier":       "INSERT LOW_PRIORITY inquiries VALUES (1) RETURNING 0",
-		"in another database":                 "CALL elsewhere.is_closed()",
-		"in a procedure made during the work": "CALL made_last()",
-		"in a hidden procedure":               "CALL is_closed",
-		"in a hidden trigger":                 "INSERT INTO inquiries VALUES (1) RETURNING 0",
-		"in a hidden trigger elsewhere":       "INSERT INTO elsewhere.inquiries VALUES (1) RETURNING 0",
-		"in a hidden view":                    "SELECT closed FROM closing",
-		"in a view that only a definer sees":  "CALL ask()",
-		"built as it runs":                    "EXECUTE IMMEDIATE CONCAT('" + isClosed + "LOCK IN ', REVERSE('ERAHS'), ' MODE')",
+		"control":                              isClosed + "FOR UPDATE",
+		"LOCK IN SHARE MODE":                   isClosed + "LOCK IN SHARE MODE",
+		"in a procedure":                       "CALL is_closed",
+		"in a procedure, with other accents":   "CALL ïs_cloßéd",
+		"in a procedure, with Latin-1 accents": "CALL is_clos\xe9d",
+		"in a trigger":                         "INSERT INTO inquiries VALUES (1) RETURNING 0",
+		"in a new procedure":                   "CALL made_later()",
+		"built":                                "EXECUTE IMMEDIATE '" + isClosed + "LOCK IN SHARE MODE'",
+		"in a view":                            "SELECT closed FROM closing",
+		"in a trigger, with a modifier":        "INSERT LOW_PRIORITY inquiries VALUES (1) RETURNING 0",
+		"in another database":                  "CALL elsewhere.is_closed()",
+		"in a procedure made during the work":  "CALL made_last()",
+		"in a hidden procedure":                "CALL is_closed",
+		"in a hidden trigger":                  "INSERT INTO inquiries VALUES (1) RETURNING 0",
+		"in a hidden trigger elsewhere":        "INSERT INTO elsewhere.inquiries VALUES (1) RETURNING 0",
+		"in a hidden view":                     "SELECT closed FROM closing",
+		"in a view that only a definer sees":   "CALL ask()",
+		"built as it runs":                     "EXECUTE IMMEDIATE CONCAT('" + isClosed + "LOCK IN ', REVERSE('ERAHS'), ' MODE')",
 
 		"in a new procedure, at the default level": "CALL made_later()",
 	} {
@@ -97,6 +99,9 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 			}
 			if !strings.HasSuffix(name, "default level") {
 				dsn += "&tx_isolation=%27READ-COMMITTED%27"
+			}
+			if strings.Contains(name, "Latin-1") {
+				dsn += "&charset=latin1"
 			}
 			db, vote := serve(t, cluster, dsn), make(chan struct{})
 			cluster.Serve(slowWorker{other.Store().(keelwright.WorkStore), vote}, "billing")

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // traits are what some SQL may do that the server will not tell of. They come from its words alone, in any order and also in
@@ -50,7 +53,7 @@ var assigns = regexp.MustCompile(`(?is)@\s*[\pL\pN_$.]*\s*[-:=/#?'"\x60]|\b(into
 type words map[string]bool
 
 func isSeparator(r rune) bool {
-	return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '_' && r != '$'
+	return !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '_' && r != '$' && r != '\u0345' // the one accent that the server takes for a letter
 }
 
 func wordsOf(sql string) words {
@@ -74,9 +77,34 @@ func (w words) hasAll(all []string) bool {
 	return !slices.ContainsFunc(all, func(word string) bool { return !w[word] })
 }
 
-// split gives the words of a name, of which there is at least one.
+// fold gives one spelling to all the words that the server takes for the same routine's name. It ignores accents there, even in quotes.
+func fold(word string) string {
+	return strings.Map(func(r rune) rune {
+		if r < utf8.RuneSelf {
+			return r
+		} else if r == 'ß' {
+			return 's'
+		}
+		base, _ := utf8.DecodeRuneInString(norm.NFKD.String(string(r)))
+		return unicode.ToLower(unicode.ToUpper(base))
+	}, word)
+}
+
+// folded is only for names, since an accent does keep a word from being a keyword.
+func (w words) folded() words {
+	all := make(words, len(w))
+	for word, has := range w {
+		all[fold(word)] = has
+	}
+	return all
+}
+
+// split gives the folded words of a name, of which there is at least one.
 func split(name string) []string {
 	if all := strings.FieldsFunc(strings.ToLower(name), isSeparator); len(all) > 0 {
+		for i, word := range all {
+			all[i] = fold(word)
+		}
 		return all
 	}
 	return []string{""}
@@ -112,6 +140,7 @@ type code struct {
 
 // reached returns the traits of the objects that some SQL names, given the database that it runs in and its own traits.
 func (c code) reached(database string, w words, own traits) (found traits) {
+	w = w.folded()
 	for word := range w {
 		for _, o := range c.objects[word] {
 			if w.hasAll(o.name) && (o.database == database || w.hasAll(split(o.database))) {
@@ -130,6 +159,9 @@ func (c code) traitsOf(statement string) (own, stored traits) {
 	w := wordsOf(statement)
 	own = ownTraits(statement, w)
 	stored = c.reached(c.database, w, own) & always
+	if !utf8.ValidString(statement) && strings.ContainsRune(withoutStrings(statement), utf8.RuneError) {
+		stored |= unknown // a name in another encoding could be any code's
+	}
 	// Its strings are anybody's data, and should not get it refused. With a backslash, where they end depends on the sql_mode.
 	if own&^writes != 0 && !w["execute"] && !strings.Contains(statement, `\`) {
 		bare := withoutStrings(statement)
