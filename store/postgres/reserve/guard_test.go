@@ -177,6 +177,29 @@ func TestACountersPartitionIsGuardedToo(t *testing.T) {
 	h.Do(adjusting + `TRUNCATE fleet`)
 }
 
+func TestNothingIsTakenFromWhatIsNewerThanItsGuard(t *testing.T) {
+	const partitioned = `CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL) PARTITION BY LIST (name)`
+	for table, create := range map[string]string{
+		"fleet":   `CREATE TABLE fleet PARTITION OF vessels DEFAULT`,
+		"vessels": `DROP TABLE vessels; CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`,
+	} {
+		t.Run(table, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(partitioned)
+			h.serve(func(hold *reserve.Hold, vessel string) { hold.Take(slots, 3, vessel) }, slots)
+			h.Do(create, `INSERT INTO vessels VALUES ('aurora', 10)`)
+			h.want(h.send(1, "aurora"), errFailed, "call Migrate")
+			h.wantNumber(freeOnAurora, 10)
+
+			h.ok(reserve.Migrate(t.Context(), h.DSN, slots), h.send(2, "aurora"))
+			_, err := h.Exec(`TRUNCATE ` + table + `; INSERT INTO vessels VALUES ('aurora', 10)`)
+			h.want(err, errFailed, "could lose reservations")
+			h.ok(h.abort(2))
+			h.wantNumber(freeOnAurora, 10)
+		})
+	}
+}
+
 func TestACountersGuardOutlivesAChangeOfItsColumn(t *testing.T) {
 	h := newHarbor(t)
 	app, err := h.Conn(t.Context())

@@ -33,16 +33,18 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation THEN -- a guard that is out
 END ${{.Name}}$;
 
 CREATE TRIGGER {{.Name}} AFTER UPDATE OR DELETE ON {{.Effect.Table}} FOR EACH ROW {{template "unless meant" .}};
+END IF;
+{{.NextStep}}
 DECLARE
 	each_table regclass; -- a partition inherits only the triggers for rows
 BEGIN
 	FOR each_table IN SELECT {{literal .Effect.Table}}::regclass
 		UNION SELECT relid FROM pg_partition_tree({{literal .Effect.Table}}) JOIN pg_class ON oid = relid WHERE relkind <> 'f'
+		EXCEPT SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '{{.Name}}_all'
 	LOOP
 		EXECUTE 'CREATE OR REPLACE TRIGGER {{.Name}}_all AFTER TRUNCATE ON ' || each_table || ${{.Name}}$ {{template "unless meant" .}} ${{.Name}}$;
 	END LOOP;
 END;
-END IF;
 
 {{- else if .Keys}}
 {{/*
