@@ -17,7 +17,36 @@ between database transactions, and relied on `PREPARE TRANSACTION` to uncover on
 
 Text that shows a setting for the session, in a statement or in code that it names, overrules that evidence for the rest of the work. It costs no round trip. The first form wanted a known name after each `SET`, and so missed a quoted one; now only strings need that. One test had let a hidden `SET LOCAL` commit, and now wants its refusal.
 
-What is left needs three things at once: SQL that no text shows makes a setting for the session, other text makes the same one locally, and it is undone before the vote. The guide says so.
+That left a case which needs three things at once: SQL that no text shows makes a setting for the session, other text makes the same one locally, and it is undone before the vote.
+A local setting could also mask a visible one for the session, so that there seemed to be nothing to put back.
+
+| option | verdict |
+| --- | --- |
+| Put nothing back in a database that has any built SQL or C | One maintenance routine would stop every program that chooses its tenant with `SET LOCAL`. |
+| Put nothing back after a statement that names such code | It was the first form. It missed the mask, and code behind a view, a check, a partition, a cascade or an operator. |
+| **Let no database transaction follow work that may have made both kinds, and ask the catalog what each name leads to** | Chosen. Work with one database transaction, or with no setting, is untouched. The reading of the catalog has one more query, in the same round trip. |
+
+The price is a refusal where `SET LOCAL`, an audit trigger that builds its SQL, and a second database transaction meet. A routine in C that is not volatile is believed, or every use of `citext` would count.
+`TestASessionSettingIsNotMistakenForALocalOne` has the cases. The tests of the check after the prepare used this hole to reach it, and now use a hidden local setting that a later statement names.
+
+## A counter that is dropped
+
+A partition that is made after the guard inherits no trigger for `TRUNCATE`, and a table that is made again has none at all. Now each take checks, in its own statement, that the tables of its rows have that trigger, and fails
+if not. `Migrate` and `Open` add it wherever it is missing. So nothing is ever held where a `TRUNCATE` is unguarded (`TestNothingIsTakenFromWhatIsNewerThanItsGuard`).
+
+A `DROP` while a part is held is a limit:
+
+- The server cannot be made to refuse it. Only a superuser may make an event trigger. A view or a foreign key that depends on the table goes with `CASCADE`. A lock that lasts until the outcome is what reservations exist to avoid.
+- The store could notice the new table, but could not put it right. Say that 3 of 10 are held, and the new row has 10. It may be a fresh count, to which an abort must add nothing. It may be a copy of the 7 and a delivery of 3, to which
+  it must add 3. The database is the same in both cases, and the outcome is already due. A commit is no better off, since in the first case its 3 are on sale again.
+
+At least it is loud, since every take from the new table fails until `Migrate`.
+
+## A routine's name with other accents
+
+MariaDB compares routines' names by `utf8mb3_general_ci`, so `CALL ïs_cloßéd` runs `is_closed`, and the store missed its shared lock. Names are now folded on both sides, and keywords are not, so that a French *exécute* in a string costs no refusal.
+`TestARoutineIsKnownByEverySpellingOfItsName` asks the server for the weight of every character that a name may have. It found two that the first folding missed, U+0345 and U+03F2.
+A statement that is not UTF-8 outside its strings, as with `charset=latin1`, could name any routine, and so counts as code that cannot be read.
 
 ## The others
 
@@ -26,7 +55,7 @@ What is left needs three things at once: SQL that no text shows makes a setting 
 | A handler wrote 200 and then declined. Its caller went on, and the others committed without it. With 500, the try went on although the guide promised an abort. | A decline counted without regard to what the caller was told. | It lets the try go on only with a status such as 409, in Go and in the agent. |
 | A function returned with a `sql.Tx` open, as when `Commit` follows `Join`. That was rolled back, and the others committed. | The end of a part did not ask the store whether it was finished. | The try aborts, as in the agent. A transaction whose own context has ended counts as rolled back, since `database/sql` does that in the background. |
 | A call whose body could not be read did not fail the try. | It returned before it was counted. | It is counted. |
-| A counter of 10 had 3 held, was reloaded by `DELETE` and `INSERT`, and had 13 after the abort. | The guard covered only `UPDATE`. | `DELETE` and `TRUNCATE` need `keelwright.adjusting` too. Only a superuser's event trigger could see a table dropped, or guard a partition that is made later against `TRUNCATE`. |
+| A counter of 10 had 3 held, was reloaded by `DELETE` and `INSERT`, and had 13 after the abort. | The guard covered only `UPDATE`. | `DELETE` and `TRUNCATE` need `keelwright.adjusting` too. [A new partition and a dropped table](#a-counter-that-is-dropped) are above. |
 | One store's pool, given another's service, wrote to that one's database. | The pool never asked whose work it had. | It is refused. |
 
 A review of the changed tests found one more. With a pool of one connection, a setting that was made outside under a name that no text shows did not reach a joined statement that read it by a built name. Such a pool

@@ -86,8 +86,15 @@ func TestALentConnection(t *testing.T) {
 				$$BEGIN EXECUTE format('INSERT INTO %I (k) VALUES (''by '' || current_setting(''app.zone'', true))', target); END$$`))
 		const note = `INSERT INTO keys VALUES (concat_ws(' ', current_setting('app.zone'::name), current_setting('DateStyle'), current_setting('application_name')))`
 		for _, reset := range []string{"SELECT 1", "SET LOCAL app.zone TO DEFAULT", "SELECT set_config('app.zone', nullif('', ''), true)", "SELECT reset()", "SELECT built('SE')", "SELECT audit('keys')"} {
-			h.alike("-c app.zone=east -c DateStyle=German -c application_name=desk",
-				"BEGIN", "SET LOCAL app.zone = 'west'", "SET LOCAL DateStyle = SQL", reset, note, "COMMIT", note+" ON CONFLICT DO NOTHING")
+			script := []string{"BEGIN", "SET LOCAL app.zone = 'west'", "SET LOCAL DateStyle = SQL", reset, note, "COMMIT", note + " ON CONFLICT DO NOTHING"}
+			if strings.Contains(reset, "built") || strings.Contains(reset, "audit") { // no database transaction may follow a local setting and built SQL
+				if got, err := h.runFrom(h.config.Postgres, script...); err == nil || !strings.Contains(got, "built as it runs") && !strings.Contains(err.Message, "built as it runs") {
+					h.Errorf("after %s, a further transaction gave %s and %v", reset, got, err)
+				}
+				h.want("")
+				script = script[:len(script)-1]
+			}
+			h.alike("-c app.zone=east -c DateStyle=German -c application_name=desk", script...)
 		}
 	})
 

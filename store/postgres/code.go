@@ -34,15 +34,18 @@ type code struct {
 	local    []string        // those that the code may make locally
 	settable map[string]bool // has each of the server's own settings, and says whether work may put it back
 
-	// These report whether some SQL names code that leads to a local setting, to one whose name is built, and to one for the session.
-	reachesSetter, reachesBuilder, reachesSession func(sql string) bool
+	// These report whether some SQL names code that leads to a local setting, to one whose name is built, to one for the session,
+	// and to code that cannot be read.
+	reachesSetter, reachesBuilder, reachesSession, reachesUnread func(sql string) bool
 }
 
 const (
 	// codeVersion changes with any of the code.
 	codeVersion = `SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin FROM pg_catalog.pg_proc WHERE oid >= 16384
 		UNION ALL SELECT xmin FROM pg_catalog.pg_rewrite WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_policy
-		UNION ALL SELECT xmin FROM pg_catalog.pg_attrdef UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE NOT tgisinternal) AS code`
+		UNION ALL SELECT xmin FROM pg_catalog.pg_attrdef UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE NOT tgisinternal
+		UNION ALL SELECT xmin FROM pg_catalog.pg_constraint WHERE oid >= 16384 AND contype IN ('c', 'f') UNION ALL SELECT xmin FROM pg_catalog.pg_inherits
+		UNION ALL SELECT xmin FROM pg_catalog.pg_operator WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= 16384) AS code`
 
 	// Only pg_depend has an index that finds the constraint triggers.
 	isDeferring = `EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 'pg_catalog.pg_trigger'::regclass AND classid = 'pg_catalog.pg_constraint'::regclass
@@ -59,8 +62,10 @@ const (
 
 	// readCode has the name by which a statement reaches each piece of code, its text, and its tree if that uses a setting.
 	// The server would wait for a lock on an expression's tables to print it, so the tree is read as it is stored.
+	// A routine in another language stands as an EXECUTE, unless it is declared to change nothing.
 	readCode = `SELECT lower(name), text, CASE WHEN tree ~ ':funcid (207[78]|3294) ' THEN tree ELSE '' END FROM (
-		SELECT proname, prosrc, concat(proargdefaults, prosqlbody) FROM pg_catalog.pg_proc WHERE oid >= 16384 AND proname !~ '^keelwright_'
+		SELECT proname, prosrc || CASE WHEN provolatile = 'v' AND lanname NOT IN ('sql', 'plpgsql') THEN E'\n;EXECUTE' ELSE '' END, concat(proargdefaults, prosqlbody)
+			FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND proname !~ '^keelwright_'
 		UNION ALL SELECT relname, concat(proname), concat(tree) FROM (
 			SELECT ev_class, 0::oid, concat(ev_qual, ev_action) FROM pg_catalog.pg_rewrite WHERE oid >= 16384
 			UNION ALL SELECT polrelid, 0::oid, concat(polqual, polwithcheck) FROM pg_catalog.pg_policy
@@ -68,6 +73,29 @@ const (
 			UNION ALL SELECT tgrelid, tgfoid, tgqual::text FROM pg_catalog.pg_trigger WHERE NOT tgisinternal AND tgname !~ '^keelwright_'
 		) AS attached (relation, routine, tree) JOIN pg_catalog.pg_class c ON c.oid = relation LEFT JOIN pg_catalog.pg_proc p ON p.oid = routine
 	) AS code (name, text, tree)`
+
+	// readLinks has the routines and tables that each name leads to with no text: by a view, a default, a policy, a check, a cascade or a partition.
+	// The name is empty for an operator, a cast or a domain, which any statement may use.
+	readLinks = `SELECT DISTINCT lower(coalesce(owner.relname, caller.proname, '')), lower(coalesce(callee.proname, used.relname)) FROM (
+		SELECT CASE classid
+			WHEN 'pg_catalog.pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_catalog.pg_rewrite WHERE oid = objid)
+			WHEN 'pg_catalog.pg_policy'::regclass THEN (SELECT polrelid FROM pg_catalog.pg_policy WHERE oid = objid)
+			WHEN 'pg_catalog.pg_attrdef'::regclass THEN (SELECT adrelid FROM pg_catalog.pg_attrdef WHERE oid = objid)
+			WHEN 'pg_catalog.pg_trigger'::regclass THEN (SELECT tgrelid FROM pg_catalog.pg_trigger WHERE oid = objid)
+			WHEN 'pg_catalog.pg_constraint'::regclass THEN (SELECT conrelid FROM pg_catalog.pg_constraint WHERE oid = objid) END,
+			CASE classid WHEN 'pg_catalog.pg_proc'::regclass THEN objid END,
+			CASE refclassid WHEN 'pg_catalog.pg_class'::regclass THEN refobjid END, CASE refclassid WHEN 'pg_catalog.pg_proc'::regclass THEN refobjid END
+		FROM pg_catalog.pg_depend WHERE refobjid >= 16384 AND (
+			refclassid = 'pg_catalog.pg_class'::regclass AND classid = ANY ('{pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_proc}'::regclass[])
+			OR refclassid = 'pg_catalog.pg_proc'::regclass AND (classid = ANY ('{pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_proc, pg_catalog.pg_attrdef,
+					pg_catalog.pg_trigger, pg_catalog.pg_constraint, pg_catalog.pg_operator, pg_catalog.pg_cast}'::regclass[])
+				OR classid = 'pg_catalog.pg_type'::regclass AND objid IN (SELECT oid FROM pg_catalog.pg_type WHERE typtype = 'd')))
+		UNION ALL SELECT confrelid, NULL, conrelid, NULL FROM pg_catalog.pg_constraint WHERE contype = 'f' AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))
+		UNION ALL SELECT inhparent, NULL, inhrelid, NULL FROM pg_catalog.pg_inherits
+	) AS link (from_table, from_routine, to_table, to_routine)
+	LEFT JOIN pg_catalog.pg_class owner ON owner.oid = from_table LEFT JOIN pg_catalog.pg_proc caller ON caller.oid = from_routine
+	LEFT JOIN pg_catalog.pg_class used ON used.oid = to_table LEFT JOIN pg_catalog.pg_proc callee ON callee.oid = to_routine
+	WHERE coalesce(callee.proname, used.relname) !~ '^keelwright_'`
 )
 
 // A codeReader keeps a recent reading.
@@ -113,7 +141,7 @@ func (s *Store) readCode() (*code, error) {
 	var b pgx.Batch
 	var name, text, tree string
 	var isSettable, matters bool
-	var setters, builders, forSession []string
+	var setters, builders, forSession, unread []string
 	texts := map[string]string{}
 	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
 	b.Queue(`SELECT ` + isDeferring).QueryRow(func(row pgx.Row) error { return row.Scan(&c.deferring) })
@@ -127,6 +155,9 @@ func (s *Store) readCode() (*code, error) {
 		text += "\n;" + settingCallsIn(tree)
 		if setsLocally(text) {
 			setters = append(setters, name)
+		}
+		if buildsSQL(text) {
+			unread = append(unread, name)
 		}
 		names, builds := settingsIn(text, nil)
 		if sqlwork.Mentions(text, "set") && c.showsSession(sqlwork.Postgres.Scan(text), false, false) {
@@ -142,6 +173,11 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + text
 		return nil
 	})
+	links := map[string][]string{}
+	eachRow(b.Queue(readLinks), []any{&name, &text}, func() error {
+		links[name] = append(links[name], text)
+		return nil
+	})
 	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
 		return nil, err
 	}
@@ -149,7 +185,11 @@ func (s *Store) readCode() (*code, error) {
 	c.watched = slices.DeleteFunc(c.watched, func(name string) bool {
 		return !c.settable[name] && sqlState(conn.QueryRow(ctx, `SELECT pg_catalog.current_setting($1, true)`, name).Scan(nil)) == noPrivilege
 	})
-	c.reachesSetter, c.reachesBuilder, c.reachesSession = reaches(setters, texts), reaches(builders, texts), reaches(forSession, texts)
+	c.reachesBuilder = reaches(builders, texts)
+	for name, targets := range links {
+		texts[name] += " " + strings.Join(targets, " ")
+	}
+	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
 	s.codes.latest.Store(c)
 	return c, nil
 }
@@ -165,7 +205,8 @@ func (c *code) unseen(list, names []string) []string {
 	})
 }
 
-// reaches returns a test for some names, and for those whose texts lead to them. A name of several words is known by each.
+// reaches returns a test for some names, and for those whose texts lead to them. A name of several words is known by each,
+// and the empty name stands for every statement.
 func reaches(names []string, texts map[string]string) (test func(sql string) bool) {
 	known, unreached := map[string]bool{}, maps.Clone(texts)
 	test = func(sql string) bool {
@@ -173,6 +214,9 @@ func reaches(names []string, texts map[string]string) (test func(sql string) boo
 	}
 	for len(names) > 0 {
 		for _, name := range names {
+			if name == "" {
+				return func(string) bool { return true }
+			}
 			delete(unreached, name)
 			for _, word := range wordsOf(name) {
 				known[word] = true

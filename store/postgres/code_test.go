@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -236,13 +237,19 @@ func TestJoinedSQLWorksOnTheOldestAndNewestPostgreSQL(t *testing.T) {
 				`ALTER TABLE users ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON users USING (tenant = current_setting('app.tenant'))`,
 				`CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 					EXECUTE format('INSERT INTO %I (email) VALUES ($1)', TG_TABLE_NAME || '_log') USING NEW.email; RETURN NULL; END $$`,
-				`CREATE TRIGGER audit AFTER INSERT ON users FOR EACH ROW EXECUTE FUNCTION audit()`,
-				`CREATE FUNCTION chore(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 1; END'`,
-				`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = chore)`)
-			sqltest.Check(t, joinStatements(t, cluster.Client(), serve(t, cluster, outside.DSN),
-				`SET LOCAL app.tenant = 'acme'; SET LOCAL pg_trgm.similarity_threshold = 1; INSERT INTO users VALUES ('A@example.com', 'a=>1')`,
-				`INSERT INTO counts SELECT 'k', count(*) FROM some_users_log WHERE email % 'a@example.org'`, `SELECT ### 'SELECT 1'`))
+				`CREATE TRIGGER audit AFTER INSERT ON users FOR EACH ROW EXECUTE FUNCTION audit()`)
+			db, client := serve(t, cluster, outside.DSN), cluster.Client()
+			const enrol = `SET LOCAL app.tenant = 'acme'; INSERT INTO users VALUES ('A@example.com', 'a=>1')`
+			if err := joinStatements(t, client, db, enrol, `SELECT 1`); !strings.Contains(fmt.Sprint(err), "built as it runs") {
+				t.Errorf("after a local setting and built SQL, Run = %v", err)
+			}
+			sqltest.Check(t, joinStatements(t, client, db, enrol))
+			sqltest.Check(t, joinStatements(t, client, db, `SET LOCAL pg_trgm.similarity_threshold = 1`,
+				`INSERT INTO counts SELECT 'k', count(*) FROM some_users_log WHERE email % 'a@example.org'`))
 			outside.WantTotal(1)
+			outside.Do(`CREATE FUNCTION chore(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 1; END'`,
+				`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = chore)`)
+			sqltest.Check(t, joinStatements(t, client, db, `SELECT ### 'SELECT 1'`, `SELECT 1`))
 		})
 	}
 }

@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -10,16 +12,51 @@ import (
 // To put back a setting that was meant for the session makes later statements run without it. The server cannot say which kind a setting
 // is. PREPARE TRANSACTION shows only the session's last value, and most code that makes such a setting also undoes it. So the store
 // must be shown: it puts a setting back only if some text makes it locally, and none of the work's makes any for the session.
+// Code that cannot be read may make any, and a local setting would then mask it or be taken for it.
+
+var errUnreadCode = errors.New("postgres: earlier statements have made a local setting, and may have run SQL that is built as it runs, or a routine " +
+	"in another language, themselves or in a trigger. That could have made the same setting for the session, so no further database transaction " +
+	"can begin in this Keelwright transaction: use SET LOCAL only in the last one, or spell the SQL out")
 
 // lifetimes is what the text of some work has shown.
 type lifetimes struct {
 	local   []string // the settings that it may have made locally
 	session bool     // it has made one for the session, itself or in code that it names
+	unread  bool     // it has run code that cannot be read
+	sets    bool     // it has used SET LOCAL or set_config, itself or in code that it names
+}
+
+// obstacle says why no further database transaction may begin, if the work may have made settings of both kinds.
+func (l lifetimes) obstacle() error {
+	switch {
+	case l.sets && l.session:
+		return errSessionSetting
+	case l.sets && l.unread:
+		return errUnreadCode
+	}
+	return nil
+}
+
+// buildsSQL takes the body of a routine. The functions are those of the server's own that run a query which they are given.
+var buildsSQL = regexp.MustCompile(`(?i)\b(execute|query_to_xml\w*|ts_stat|ts_rewrite)\b`).MatchString
+
+// runsUnread reports whether a statement may run code that cannot be read. Its strings are data, unless it has a DO.
+func (c *code) runsUnread(sql string) bool {
+	if c.reachesUnread(sql) {
+		return true
+	}
+	if !sqlwork.Mentions(sql, "execute", "language", "query_to_xml", "ts_stat", "ts_rewrite") {
+		return false
+	}
+	if slices.ContainsFunc(sqlwork.Postgres.Beginnings(sql), func(t sqlwork.Tokens) bool { return t.At(0) == "do" }) {
+		return buildsSQL(sql) || sqlwork.Mentions(sql, "language") && !sqlwork.Mentions(sql, "plpgsql")
+	}
+	return slices.ContainsFunc(sqlwork.Postgres.Scan(sql), func(token string) bool { return !strings.HasPrefix(token, "'") && buildsSQL(token) })
 }
 
 // mayPutBack takes a setting that one of the work's database transactions has left changed.
 func (w *work) mayPutBack(name string) bool {
-	return !w.shown.session && (slices.Contains(w.shown.local, name) || slices.Contains(w.code.local, name))
+	return !w.shown.session && !w.shown.unread && (slices.Contains(w.shown.local, name) || slices.Contains(w.code.local, name))
 }
 
 // spellings has the settings for which SET has words of its own, by the first of those.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -151,6 +152,57 @@ func TestASessionSettingThatIsUndoneIsNotLostInSilence(t *testing.T) {
 	outside.WantTotal(0)
 }
 
+// Other text makes the same setting locally, so the store could take the session's for that one, or not see it under it.
+func TestASessionSettingIsNotMistakenForALocalOne(t *testing.T) {
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE TABLE chores AS SELECT v, format('SELECT set_config(''app.n'', %L, false)', v) AS text FROM unnest(ARRAY['7', '']) AS v`,
+		`CREATE FUNCTION chore(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT text FROM chores WHERE v = $1); END'`,
+		`CREATE FUNCTION in_c(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'`,
+		`CREATE FUNCTION briefly() RETURNS text RETURN set_config('app.n', '1', true)`,
+		`CREATE FUNCTION visit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM chore(NEW.v); RETURN NEW; END'`,
+		`CREATE TABLE visits (v text)`, `CREATE TRIGGER visit BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION visit()`,
+		`CREATE VIEW errands AS SELECT v AS wanted, chore(v)::text AS done FROM chores`, `CREATE TABLE checked (v text CHECK (chore(v)::text = ''))`,
+		`CREATE TABLE parted (v text) PARTITION BY LIST (v)`, `CREATE TABLE rest PARTITION OF parted (CHECK (chore(v)::text = '')) DEFAULT`,
+		`CREATE TABLE parents (v text PRIMARY KEY)`, `CREATE TABLE children (v text REFERENCES parents ON UPDATE CASCADE CHECK (chore(v)::text = ''))`,
+		`INSERT INTO parents VALUES (''); INSERT INTO children VALUES ('')`)
+	db, client := serve(t, cluster, outside.DSN), cluster.Client()
+	const write = `INSERT INTO counts VALUES ('k', concat('0', current_setting('app.n', true))::int)`
+	wantObeyedOrRefused := func(set, then string) {
+		outside.Do(`DELETE FROM counts`)
+		err := joinStatements(t, client, db, fmt.Sprintf(set, "7")+then, write, fmt.Sprintf(set, ""))
+		if n := outside.Number(`SELECT count(*) FROM counts WHERE n <> 7`); n != 0 || err != nil && !strings.Contains(err.Error(), "spell") {
+			t.Errorf("after %s%s, Run = %v, and %d rows were written without their setting", set, then, err, n)
+		}
+	}
+	for _, set := range []string{
+		`SET app.n = '%s'`,
+		`SELECT chore('%s')`,
+		`SELECT in_c('app.n', '%s', false)`,
+		`INSERT INTO visits VALUES ('%s')`,
+		`DO $$ BEGIN EXECUTE (SELECT text FROM chores WHERE v = '%s'); END $$`,
+		`SELECT query_to_xml(text, true, true, '') FROM chores WHERE v = '%s'`,
+		`SELECT done FROM errands WHERE wanted = '%s'`,
+		`INSERT INTO checked VALUES ('%s')`,
+		`INSERT INTO parted VALUES ('%s')`,
+		`UPDATE parents SET v = '%s'`,
+	} {
+		for _, then := range []string{``, `; SELECT briefly()`, `; SET LOCAL app.n = ''`} {
+			wantObeyedOrRefused(set, then)
+		}
+	}
+
+	// The controls have one database transaction, no local setting, and no code that cannot be read.
+	sqltest.Check(t, joinStatements(t, client, db, `SET LOCAL app.n = 7; SELECT chore(''); DELETE FROM counts`))
+	sqltest.Check(t, joinStatements(t, client, db, `SELECT chore(''), set_config('keelwright.events', '1', true)`, `DELETE FROM counts`))
+	sqltest.Check(t, joinStatements(t, client, db, `SELECT briefly(), 'execute'`, write))
+	outside.WantTotal(0)
+
+	// No word names an operator, so this one counts for every statement.
+	outside.Do(`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = chore)`)
+	time.Sleep(time.Second) // the store's reading of the code may be that old
+	wantObeyedOrRefused(`SELECT ### '%s'`, ``)
+}
+
 // The SQL that makes the setting is in a table, where only the server sees it. It runs in the transaction, or before it.
 func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 	dialect := dialect.Apart(t)
@@ -256,10 +308,11 @@ func TestAJoinedCallIsNotRefusedForWhatOnlyLooksLikeASetting(t *testing.T) {
 			`SELECT $q$; SET x = pg_advisory_lock(1) $q$, E'\'; SET x' -- ; SET x`,
 			`SELECT set_config('app.tenant', coalesce('a', 'b'), TRUE), coalesce(NULL, false)`,
 			`SELECT enter_locally('acme')`,
-			`DO $$ DECLARE q text := 'UPDATE ' || 'counts'; BEGIN q := q || ' SET n = 3'; EXECUTE q; RAISE NOTICE 'set it'; END $$`,
-			`DO $$ BEGIN EXECUTE format('SET LOCAL app.tenant = %L', 'acme'); EXECUTE 'SELECT set_config($1, $2, true)' USING 'app.a', 'b'; END $$`,
-			`DO $$ BEGIN EXECUTE 'SELECT set_config(''app.a'', ' || quote_literal(current_user) || ', true)'; END $$`,
 			`/* SET x */ SET LOCAL app.tenant = 'acme'`,
+			// After a local setting, built SQL can only be in the last database transaction.
+			`DO $$ DECLARE q text := 'UPDATE ' || 'counts'; BEGIN q := q || ' SET n = 3'; EXECUTE q; RAISE NOTICE 'set it'; END $$;
+			DO $$ BEGIN EXECUTE format('SET LOCAL app.tenant = %L', 'acme'); EXECUTE 'SELECT set_config($1, $2, true)' USING 'app.a', 'b'; END $$;
+			DO $$ BEGIN EXECUTE 'SELECT set_config(''app.a'', ' || quote_literal(current_user) || ', true)'; END $$`,
 		} {
 			_, err := db.ExecContext(ctx, statement)
 			all = errors.Join(all, err)
@@ -442,7 +495,7 @@ func TestAStepsLocalSettingDoesNotReachAJoinedStatement(t *testing.T) {
 
 // Audit triggers and the like build their SQL, and need no mark.
 func TestAJoinedCallRunsBuiltSQL(t *testing.T) {
-	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE TABLE counts_log (LIKE counts)`, `CREATE FUNCTION log_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			EXECUTE format('INSERT INTO %I.%I SELECT ($1).*', TG_TABLE_SCHEMA, TG_TABLE_NAME || '_log') USING NEW; RETURN NULL; END $$`,
 		`CREATE TRIGGER log AFTER INSERT ON counts FOR EACH ROW EXECUTE FUNCTION log_count()`)

@@ -20,8 +20,11 @@ import (
 // checkedInsert has a setting that must be put back, so its part is checked once it is prepared.
 const checkedInsert = `SET LOCAL app.tenant = 'acme'; INSERT INTO counts VALUES ('k', 1)`
 
-// hiddenSetting makes one for the session that passes for a local one, so only that check finds it.
-const hiddenSetting = `SET LOCAL TIME ZONE 1; DO $$ BEGIN EXECUTE reverse('7 ENOZ EMIT TES'); END $$`
+// hiddenSetting makes a local one that no text names until readsHidden does, in a later database transaction. So only that check finds it.
+const (
+	hiddenSetting = `DO $$ BEGIN EXECUTE reverse('7 = etal.ppa LACOL TES'); END $$`
+	readsHidden   = `SELECT current_setting('app.late', true)`
+)
 
 // The session has prepared its part and found a setting, and its rollback is on the way. A deferred trigger may have freed
 // the session's advisory locks, and one that defers itself again does that as late as PREPARE TRANSACTION.
@@ -37,7 +40,7 @@ func TestNobodyVotesForAPartThatIsAboutToBeRolledBack(t *testing.T) {
 				`CREATE CONSTRAINT TRIGGER tidy AFTER INSERT ON counts DEFERRABLE FOR EACH ROW EXECUTE FUNCTION tidy()`)
 			store, proxy := db.Proxied()
 			other := db.Store()
-			statements := []string{hiddenSetting, `SET CONSTRAINTS tidy DEFERRED; INSERT INTO counts VALUES ('k', 1)`, `SELECT 1`}
+			statements := []string{hiddenSetting, readsHidden + `; SET CONSTRAINTS tidy DEFERRED; INSERT INTO counts VALUES ('k', 1)`, `SELECT 1`}
 			if name == "unlocked later" {
 				statements = statements[:2]
 			}
@@ -78,7 +81,7 @@ func TestNobodyVotesForAPartWhoseSessionDiedBeforeItsRollback(t *testing.T) {
 				sqltest.Check(t, joinedWork(t, store, statement).Prepare(ctx, req))
 			} else {
 				want = keelwright.PartVetoed
-				work := joinedWork(t, store, hiddenSetting+"; "+statement)
+				work := workOf(t, store, hiddenSetting, readsHidden+"; "+statement)
 				caught := proxy.Catch(before)
 				sqltest.Go(func() error { return work.Prepare(ctx, req) })
 				<-caught
@@ -117,7 +120,7 @@ func TestAPartThatWasRejectedGetsNoVote(t *testing.T) {
 // abandon has a part fail its check. Its replica gets as far as to send the rejection, which never arrives.
 func abandon(t *testing.T, db *sqltest.Database, req keelwright.Request) *localdb.Proxy {
 	store, proxy := db.Proxied()
-	work := joinedWork(t, store, hiddenSetting)
+	work := workOf(t, store, hiddenSetting, readsHidden)
 	caught := proxy.Catch("RETURNING roster =")
 	sqltest.Go(func() error { return work.Prepare(t.Context(), req) })
 	<-caught
