@@ -17,22 +17,25 @@ type Cost struct {
 //
 // The function serve opens a store at a connection string, until its test ends. It returns a function that takes a part
 // from its start until it is applied. The counts are those of the cheapest quarter of the parts, which leaves out a store's
-// periodic work however slow the machine is. Flushes cannot be told apart by part, and are an average.
+// periodic work however slow the machine is. PostgreSQL's flushes cannot be told apart by part, and are an average.
 func (db *Database) Cost(serve func(t *testing.T, dsn string) (part func(n int))) (cost Cost) {
 	const warmUp, parts = 40, 200
 	proxy, dsn := db.Proxy()
 	var statements, roundTrips []int
 	var flushes [2]int64
+	var flushesOfParts []int64
 	// PostgreSQL reports a session's flushes in full only when it ends. So two runs are compared, which differ in their lengths.
 	for run, length := range []int{warmUp, warmUp + parts} {
 		before := db.flushes()
 		if !db.t.Run("measuring", func(t *testing.T) {
 			part := serve(t, dsn)
 			for n := range length {
+				flushed := db.flushesNow()
 				began := db.traffic(proxy)
 				part(run*warmUp + n + 1)
 				if used := db.traffic(proxy).Since(began); n >= warmUp {
 					statements, roundTrips = append(statements, used.Statements), append(roundTrips, used.RoundTrips)
+					flushesOfParts = append(flushesOfParts, db.flushesNow()-flushed)
 				}
 			}
 		}) {
@@ -42,7 +45,20 @@ func (db *Database) Cost(serve func(t *testing.T, dsn string) (part func(n int))
 	}
 	slices.Sort(statements)
 	slices.Sort(roundTrips)
-	return Cost{statements[parts/4], roundTrips[parts/4], float64((flushes[1]-flushes[0]+parts/20)*10/parts) / 10}
+	slices.Sort(flushesOfParts)
+	cost = Cost{statements[parts/4], roundTrips[parts/4], float64(flushesOfParts[parts/4])}
+	if db.dialect.Kind == localdb.Postgres {
+		cost.Flushes = float64((flushes[1]-flushes[0]+parts/20)*10/parts) / 10
+	}
+	return cost
+}
+
+// flushesNow is 0 in PostgreSQL, which cannot say while the store's sessions are open.
+func (db *Database) flushesNow() int64 {
+	if db.dialect.Kind == localdb.Postgres {
+		return 0
+	}
+	return db.flushes()
 }
 
 // traffic adds MariaDB's count of statements, less the ones that read it.
