@@ -9,6 +9,8 @@ from ._scope import Scope, scope_of
 
 keep_the_interpreter_lock()
 
+UNLIMITED = 1 << 20  # the size of a pool that has no limit
+
 
 class BaseDatabase:
     """Lends a pool's connections to an agent."""

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from sqlalchemy import Engine, NullPool, Pool, QueuePool, event
 
 from ._agent import Agent
-from ._database import BaseDatabase
+from ._database import UNLIMITED, BaseDatabase
 from ._either import blocking, entered, settled
 from ._guard import NO_HANDLE, taken
 from ._guest import Guest, open_guest
@@ -115,7 +115,7 @@ async def _checkout(engine: Any) -> AsyncIterator[Any]:
 
 
 def _size_of(pool: Pool) -> int:
-    """Returns the most connections that a pool opens, or 0 if it has no limit."""
+    """Returns the most connections that a pool opens."""
     if not isinstance(pool, QueuePool) or pool._max_overflow < 0:
-        return 0
+        return UNLIMITED
     return pool.size() + pool._max_overflow
