@@ -148,8 +148,8 @@ func (c *checker) savedAt(tx *transaction, by time.Duration) time.Duration {
 func (c *checker) whyHeld(tx *transaction, service string, from, to time.Duration) string {
 	all := need{asker: service, services: tx.services(), minted: c.minted(tx)}
 	metWith := func(n need) bool { return c.waited(from, to, n) > goodSpell }
-	unsaved := withFewest(all)
-	unsaved.unsaved = true
+	unsaved, whole := withFewest(all), withFewest(all)
+	unsaved.unsaved, whole.wholeGroup = true, true
 	switch {
 	case !metWith(need{minted: forever - restartTime}):
 		return "with no majority"
@@ -163,8 +163,8 @@ func (c *checker) whyHeld(tx *transaction, service string, from, to time.Duratio
 		return "with another service out after a majority restarted"
 	case c.contradicted(tx, to):
 		return "after a store contradicted itself"
-	case !metWith(all):
-		return "with another service out"
+	case !metWith(all) && !metWith(whole):
+		return "with another service out, beside a bare majority that had not restarted" // check-10
 	}
 	return "for no cause that is allowed"
 }
