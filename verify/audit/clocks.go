@@ -59,7 +59,7 @@ func buildWithClocks(dir string) (string, error) {
 		}
 		text = strings.ReplaceAll(text, old, edited)
 	}
-	programs := filepath.Join(dir, "clocks")
+	programs := filepath.Join(dir, "with-clocks")
 	edited, overlay := filepath.Join(programs, "time.go"), filepath.Join(programs, "overlay.json")
 	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
 	if err := errors.Join(err, os.Mkdir(programs, 0o777), os.WriteFile(edited, []byte(text+clockSource), 0o666), os.WriteFile(overlay, replacements, 0o666)); err != nil {
