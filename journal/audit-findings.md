@@ -599,7 +599,78 @@ It has since been fixed. After that fix, at 4c2673fa, that seed passed in `joine
 
 No scenario has the triggers of most of [the known issues](../README.md#known-issues), so those stay broken, whatever passed here.
 
+### The whole audit at fa0fb13f
+
+All 187 scenarios ran once with fresh seeds, ten at a time on 20 cores, which was too many. For the first minutes other tests shared those cores. **163 passed and 24 failed,** with 2,969,949 commits in all.
+**No answer was wrong, and no transaction was split.** In those that passed, no lock took over 4.5 s and no answer over 4.2 s, apart from the waits that the rules excuse.
+
+Some that failed on a starved machine were played once more, with the same seed, at c615e797, two to four at a time. That tells starvation from a fault. It does not undo the failure.
+
+| failed | seed | violations | why | once more |
+| --- | --- | --- | --- | --- |
+| `libraries-agents` | 1817743743 | 739 `answered`, 5 `commits-again` | New: a borrowed connection was taken with no regard to headroom, so each pool filled with work that waited for another. 928b3838 fixed that. | **Failed:** 256 and 2. Commits rose from 1,449 to 4,262. Nearly all calls with no answer were gunicorn's, which looks like [lang-12](bugs/lang-12-threaded-python-collapses.md). |
+| `libraries-chaos` | 2759078787 | 156 `answered` | The same. | Passed. |
+| `libraries-applications` | 2766971036 | 713 `answered`, 3 `commits-again` | The same. | |
+| `libraries-databases` | 529013926 | 774 `answered`, 6 `commits-again` | The same. | |
+| `libraries-heedless` | 3563234750 | 317 `answered`, 4 `commits-again` | The same. | |
+| `libraries-bad-disk-and-blackout` | 3272021099 | 23 `answered` | The same. | |
+| `libraries-one-python-process` | 1193889657 | 405 `answered`, 3 `commits-again` | The same, and lang-12. | |
+| `long-absence` | 3792796453 | 474 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md). Locks were held for 42 s. | |
+| `long-absence-5` | 317279452 | 322 `no-needless-wait` | The same. | |
+| `sql-long-absence` | 3661868240 | 212 `no-needless-wait` | The same. | |
+| `agent-unsent` | 4247235095 | 1,390 `no-needless-wait` | The same. | |
+| `minority-and-service` | 2409818890 | 352 `no-needless-wait` | The same. | |
+| `replace-interrupted` | 3266141632 | 11 `no-such-service`, 11 `answered` | New. After a replacement and one later restart, lookups for a service that does not exist were never answered. `causeOfDoubt` counts the new machine as restarted. | |
+| `force-and-groups` | 1394953254 | 45 `answered` | Thirty ids were minted in an epoch that every disk had lost, when two of the three were already empty. No service was asked, and their lookups got no answer. P4 dates a loss against the transaction, so by its words they were due one. | |
+| `sql-unplugged` | 205190884 | 2 `locks-freed`, 4 `result-in-time` | [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md). MariaDB queued for a processor 13 s a second, and two locks took 5.5 and 6.9 s. | Passed. |
+| `joined-schema` | 1483698960 | 4 `result-in-time` | Taken for check-50. Results waited for as long as a starved MariaDB optimized its tables, 6.2 s. | Passed. |
+| `mariadb-failover` | 2977846328 | 1 `stalls-cost-time` | [check-51](bugs/check-51-a-slow-server-costs-transactions.md). | Passed. |
+| `moving-disk` | 2296783240 | 668 `stalls-cost-time` | Refused as busy, beside the spinners of `crowd…`. | Passed. |
+| `moving-disk-5` | 2179865395 | 1,101 `stalls-cost-time` | The same. | Passed. |
+| `vandal` | 2014623836 | 37 `stalls-cost-time` | Refused as busy, on saturated cores. | Passed. |
+| `vandal-5` | 3244913746 | 51 `stalls-cost-time` | The same. | Passed. |
+| `crowd-5` | 2219276236 | `keeps-running`, `exercised` | No sole coordinator appeared within 30 s. The cause was not found. | |
+| `crowd-steps` | 493304213 | The same, 2 `answered`, 6 `result-in-time` | The same. Answers took up to 5.1 s and results 5.8 s, with timers 250 ms late. | |
+| `sql-replicas-clocks` | 4178503160 | `keeps-running`, `exercised` | It never began. The scenario `clocks` had deleted the build that they share, which now has its own folder. | Passed. |
+
+Each of the 6,441 locks that lasted over five seconds was matched to its cause.
+
+| locks | cause | promise |
+| --: | --- | --- |
+| 1,853 | Its own service was out. | kept |
+| 1,717 | There was no majority. | kept |
+| 1,457 | Another service was out, beside a bare majority that had not restarted: check-10. | breaks O14 |
+| 573 | Most disks were lost. | kept |
+| 432 | Another service and an acceptor were out, and another acceptor had restarted or no service was left. | kept |
+| 338 | Another service was out, after a majority had restarted. | kept, as O14 is now worded |
+| 69 | A restored or emptied store had contradicted its vote, with an acceptor away: [core-14](bugs/core-14-a-contradicted-majority-waits.md). These are in eight scenarios that passed. | breaks P4 |
+| 2 | A starved MariaDB: check-50. | breaks P4 |
+
+The rules also excused 2,739 lookups that waited for a bad disk ([record-8](bugs/record-8-lookups-wait-with-a-majority-up.md)), and 1,387 for a service that does not exist, after a majority had restarted.
+All 77 stores that lacked a commit were refused, and no other was. None of 722 handlers that stopped halfway committed anything. `…upgrade…` went from 28b0bb78.
+
 ## Changes to the checkers
+
+Before the run at fa0fb13f, the audit was ported to [the operator's word](store-identity.md) and [the wait after a majority's restart](silence-is-not-an-abort.md). [The list of promises](../docs/internals/promises.md#what-is-excused) says what those excuse.
+A first port had given each restored store its generation in advance, and so could not see one that was served without it. The rig's operator now gives it only when asked.
+Threaded Python moved to gunicorn. A copy of a store may now report a part as lost, since that is how it is refused (`copied-store`, seed 3328397417). D6 became stricter: a late witness no longer excuses a split.
+
+Each new rule fails on a doctored record. These bugs were also planted in real processes.
+
+| bug | scenario and seed | caught by |
+| --- | --- | --- |
+| An acceptor keeps no record of a service's latest commits. | `last-commits-lost`, 3188308111 | `loss-refused`, for 11 losses of 12 |
+| A store's cluster and its parts' tags are ignored. | `other-cluster`, 1148492785 | `foreign-parts`, 13 times |
+| `Join` drops its function's error. | `joined-halfway`, 507738643 | `whole-handler` |
+| A key's owner is not checked. | `steps-snooped`, 2884852516 | `key-is-private`, 4,926 times |
+| A service that is away is passed over. | `every-disk-old-and-late`, 3625309209 | `one-outcome`, 6 times |
+
+At first the second of those aborted nothing, since the other cluster lacked its other services and could not decide. These new checks were corrected after they had failed.
+
+- `loss-refused` gave no time to an agent that kept running while its service's store went back (seed 2435762990).
+- A restart just before `Begin` hid a majority's later one (2894779445). So did catching up after a replacement (1268872186).
+- `libraries-heedless` went on after a decline, which may rightly be left out (1633463660).
+- `joined-halfway` found that a Go handler could return with a database transaction open, and the try committed without it (1540274689). That was not yet promised. It is now, and is checked.
 
 Six changes followed the runs at 35abaa46 and 13bc0df0, and [have been checked](review-of-changed-checks.md). No rule or limit changed. The proxy holds up only a new port's own packets while it looks for their sender (f998c621). The operator of `force` reads only the record's new lines (ee379730), and gave four orders at once (75179aff), which was undone.
 `resumed` plays more rounds if no snapshot could be put back (eee96a5b). Locks are watched from before the load begins (41ea6676). And the report of a refused `Begin` describes the machine (0ab2f229).
