@@ -629,7 +629,7 @@ Some that failed on a starved machine were played once more, with the same seed,
 | `moving-disk-5` | 2179865395 | 1,101 `stalls-cost-time` | The same. | Passed. |
 | `vandal` | 2014623836 | 37 `stalls-cost-time` | Refused as busy, on saturated cores. | Passed. |
 | `vandal-5` | 3244913746 | 51 `stalls-cost-time` | The same. | Passed. |
-| `crowd-5` | 2219276236 | `keeps-running`, `exercised` | No sole coordinator appeared within 30 s. The cause was not found. | |
+| `crowd-5` | 2219276236 | `keeps-running`, `exercised` | No sole coordinator appeared within 30 s. The cause was not found. | Passed. |
 | `crowd-steps` | 493304213 | The same, 2 `answered`, 6 `result-in-time` | The same. Answers took up to 5.1 s and results 5.8 s, with timers 250 ms late. | |
 | `sql-replicas-clocks` | 4178503160 | `keeps-running`, `exercised` | It never began. The scenario `clocks` had deleted the build that they share, which now has its own folder. | Passed. |
 
