@@ -126,6 +126,9 @@ refusal is instead where the loss is: at a promoted standby that lacks something
 Counting had made the first look free. But a checkpoint comes every five seconds, on the acceptor's one thread, and 51,200 records stopped all commits for 26 to 35 ms.
 Every fifth second stood out in the report. The cause of the one run at 312 ms was not traced. CPU for each booking is 1 to 3% higher on `peak`, and the same on `harborline`.
 
+A later comparison, of 513e4722 for 20 s, met a host that took about a fifth of the CPU. Both builds then collapsed on `harborline`: 50, 35 and 28% of bookings failed, against 27, 23 and 32% at 28b0bb78.
+The host took more from the new build's runs (401, 413 and 327 CPU-seconds, against 423, 293 and 374), so this neither shows nor rules out a cost under starvation.
+
 ## What is left
 
 These lose nothing more than the store has already lost, but can leave the loss unreported or reported late. Each needs a store that has lost a synced write. [A failover is now checked like a start](a-failover-is-a-start.md), and a position in each vote would close most of the rest, at the price in the table above.

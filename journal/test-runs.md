@@ -1,6 +1,6 @@
 # Test runs, and checks that changed
 
-[Testing](../docs/internals/testing.md#last-full-run) has the last full run.
+[Testing](../docs/internals/testing.md) describes each kind of run.
 
 ## Earlier runs
 
@@ -153,3 +153,18 @@ We ran the tests that keep real time with the race detector, on one to four busy
 | Those, and the command's tests, ran out of time | On a large machine they all began at once. | Four and eight run at once. |
 
 With about one core or less, `TestUpgrade`, `TestKillAtEachStep` and `TestAHungHandlerLosesItsLocks` missed their times once each. They are unchanged.
+
+## The last full runs before 28b0bb78
+
+| | commit | how much | result |
+| --- | --- | --- | --- |
+| `scripts/test` | 8dd6dd6e | one run, in a fresh clone, on a quiet machine with the tools installed; 672 s | Passed. [Three runs before it](test-runs.md#earlier-runs) had failed. |
+| [Audit](audit-findings.md#the-whole-audit-at-8dd6dd6e) | 8dd6dd6e | all 173 scenarios, once each; 3,046,915 commits | **163 passed and 10 failed.** None gave a wrong answer. Four failed for check-10, and five for lang-12. In one, a dead replica's locks were held for 6.4 s while MariaDB's tables were being optimized, which is since fixed. |
+| Planted bugs | 8dd6dd6e | all 200 | Each was caught. |
+| Simulator | 60ab6644, d5c8d634 | 11,500 fresh seeds on the present protocol and 21,000 just before core-250's fix, in every mode | **[Two failed](test-runs.md#seeds-that-fail),** and neither changed an outcome. They missed P4, for core-123 and core-14. |
+| [Model](../verify/model/README.md) | e1cd6f65 | all 31 of `-large`, all five of `-huge`, and the model of steps with six runs | No violation. |
+| Lab | 8dd6dd6e | `blackout`, `blackout-old`, `old-disk` and `two-disks`, at full length; and `endurance` for its 20 minutes, but at 5,000 a second and beside the audit | No violation. The slowest transaction of `endurance` took 1.8 s to settle, and an acceptor took at most 366 MB of memory. |
+| Lab | f5a504f | `draw` 13,001 to 13,024, and with steps 1,000,013,001 to 1,000,013,024, each on eight cores; 5,328,172 commits | No violation. The slowest transaction took 3.6 s to settle. |
+| Lab | 0648242 | `two-disks` and `two-disks-of-five`; and at 5,000 a second `blackout`, `blackout-old`, `old-disk` and `grow`; each on eight cores | No violation. The slowest took 2.6 s. |
+| Lab | 0648242 | `peak` and `hot-rows` on [machines that are far too small](test-runs.md#on-starved-machines), nine runs each | No violation, but the slowest took 4.9 s. |
+| [Separate machines](test-runs.md#power-lost-on-every-acceptor) | f5a504f | power lost on all three acceptors, at 30,000 a second with 400 service processes; two runs | No violation. The slowest took 1.2 s. |
