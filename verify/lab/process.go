@@ -36,6 +36,7 @@ type process struct {
 	paused      bool
 	switchedOff bool   // its group has retired
 	lostDisk    bool   // and has not served since
+	diskLosses  int    // by the scenario's faults
 	outage      func() // ends the record of a stop that the plan did not call for
 
 	snapshots []snapshot
@@ -119,6 +120,9 @@ func (p *process) command() (*exec.Cmd, error) {
 	cmd.Stdout, cmd.Stderr = p.log, p.log
 	// No setting of the Go runtime is added, since a user's processes would not have it.
 	cmd.Env = append(os.Environ(), child.EnvSpec+"="+string(encoded))
+	if p.Kind == scenario.Service && p.diskLosses > 0 { // the lab is the operator who accepts the loss, so that the run can show it
+		cmd.Env = append(cmd.Env, fmt.Sprint("KEELWRIGHT_STORE_GENERATION=", p.diskLosses))
+	}
 	return cmd, nil
 }
 

@@ -127,7 +127,10 @@ func (p *process) strike(fault int) error {
 	if f.Event.Do.Kills() {
 		p.kill()
 	}
-	p.lostDisk = p.lostDisk || f.Event.Do.LosesDisk()
+	if f.Event.Do.LosesDisk() {
+		p.lostDisk = true
+		p.diskLosses++
+	}
 	return p.harmDisk(fault)
 }
 

@@ -83,7 +83,7 @@ func (c *child) serve(ctx context.Context) (err error) {
 }
 
 // Identity gives every store the same one. A store that is wiped then passes for its own earliest backup, and
-// is served, so that the run can show what was lost.
+// is served on the lab's word, so that the run can show what was lost.
 func (s *stock) Identity(ctx context.Context, _ uint64) (uint64, error) {
 	return s.store.Identity(ctx, 1)
 }
