@@ -160,6 +160,7 @@ func (h *host) install(context.Context) (err error) {
 		}
 		h.processes, h.diary.Processes = append(h.processes, p), append(h.diary.Processes, p.Name)
 		if p.lostDisk = empty && begun; p.lostDisk {
+			p.diskLosses++
 			h.diary.LostDisks = append(h.diary.LostDisks, p.Name)
 		}
 	}

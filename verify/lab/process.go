@@ -36,7 +36,7 @@ type process struct {
 	paused      bool
 	switchedOff bool   // its group has retired
 	lostDisk    bool   // and has not served since
-	diskLosses  int    // by the scenario's faults
+	diskLosses  int    // that the lab knows of
 	outage      func() // ends the record of a stop that the plan did not call for
 
 	snapshots []snapshot
