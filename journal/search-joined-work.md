@@ -42,6 +42,8 @@ A `DROP` while a part is held is a limit:
 
 At least it is loud, since every take from the new table fails until `Migrate`.
 
+A second reading did not accept this as a limit: the store could see that the table is another, and stop. Nor is code under a second old one, since the code's version could be compared at some cost. Both are known issues.
+
 ## A routine's name with other accents
 
 MariaDB compares routines' names by `utf8mb3_general_ci`, so `CALL ïs_cloßéd` runs `is_closed`, and the store missed its shared lock. Names are now folded on both sides, and keywords are not, so that a French *exécute* in a string costs no refusal.
