@@ -108,3 +108,48 @@ the headroom of a lent pool, or the libraries' rule for lost contexts, which wer
 In Go, a context that was kept from `Outside` commits by itself inside `Run`. That is a limit: the program has said so, and no library can tell that
 statement from another goroutine's. A request's context, beside a `Run` that was given a bare one, is not shown to be a limit. Nothing there has said
 "outside", and `Run` could refuse a bare context as the database does.
+
+## A second reading, up to 21e45ddb
+
+Another reader, who wrote none of the code or the checks, read the audit's whole difference from `28b0bb78`, and the tests that changed after `8eb99abc`.
+These verdicts are model-labelled too, and come from reading alone. Where they differ from those above, they are the later ones.
+No change excuses a wrong answer, or a lock whose services are up. Four ask for less than before, with no decision made beforehand.
+
+### The audit
+
+The first six rows are the checks that were corrected after they had failed.
+
+| change | verdict | why |
+| --- | --- | --- |
+| `loss-refused` gives an agent that kept running two seconds | as strict | The rule is new. That agent is a running process, and gets what any other does. One that restarts gets no time. |
+| A majority's restart is dated from `Begin`, or from a second before | narrowed | Either way most of the group must have restarted, with no catching up between. The second was already allowed for a launch. |
+| `joined-halfway` lost its open `sql.Tx` | as strict | It was weaker, since it dropped a case that committed half. The product was fixed, and fa0fb13f put the case back. |
+| `libraries-heedless` no longer goes on after a decline | as strict | The scenario is new, and the guide lets that call be left out. But the cause of its two failures was inferred, and no scenario of the libraries now goes on after a decline. |
+| `sql-other-cluster` crashes a server, and its second cluster has every service | as strict | No rule changed, and the planted bug is caught only since. |
+| O15 is excused after a majority's restart, and after a replacement even if the group had caught up first | **weaker** | The decision named T5 and O14. O15 followed from it [later](silence-is-not-an-abort.md), and the guarantees say so, but `28b0bb78` answered these lookups. `mayNeverKnow` also asks for less than the guarantees: a replacement or a restart in any group will do, and not only in the id's own. |
+| O14 after a majority's restart | narrowed | Only until somebody is told the outcome. Where a script never asks `status`, restarts that are far apart count as a majority's. |
+| The rig's operator, and a copy's `ErrLost` | narrowed | The word is given only when asked for, each request is judged, and the real store may still lose nothing. |
+| Threaded Python runs under gunicorn | **weaker** | Flask's own server now meets one script, where it met five. |
+| D6, upgrades from `28b0bb78`, and five new rules | stricter | No rate, limit or weather changed. |
+
+### The tests after 8eb99abc
+
+| change | verdict | why |
+| --- | --- | --- |
+| PostgreSQL and the agent: no database transaction follows a local setting and built SQL | narrowed | Three tests had such work commit. The store now refuses what it would have to guess, two of them demand that refusal, and the same SQL must still work in the last database transaction. The changelog has the break. |
+| `unchecked_test.go` reaches the check after the prepare by a hidden local setting | as strict | The faults and assertions are the same. |
+| MariaDB's names, a counter's new partition, and settings that are mistaken for local ones | stricter | They only add cases. The last sleeps for a second to avoid the store's old reading of the code, which is discussed below. |
+| MariaDB's flushes are the lower quartile of the parts, and not the average | **weaker** | It was changed after a failure. One more flush in six parts of ten used to fail, and any number in seven of ten now pass. It bounds a cost, and no promise. |
+| Python's load test closes each order's connection | **weaker**, slightly | The assertions are the same, and both workers are now reached. But the call that closes is the one that may fail, so no connection serves a request after a failed handler. To close only in the orders that commit would keep both. |
+
+### Three limits
+
+A limit needs an argument that no design could do better, and whatever part of it can be fixed comes first. Only the last of these passes.
+
+- **[A counter's table that is dropped](search-joined-work.md#a-counter-that-is-dropped) is a limit only in part.** It is true that no store can work out the right stock afterwards. But it need not guess, and today an abort adds to the new row.
+  It could record the table of each take, and stop for an operator's word if that has gone, as it does for a restored store. A view that depends on the table would also stop every `DROP` that lacks `CASCADE`, and needs no superuser.
+  Nor does it stay loud, since the next `Open` makes the guard again. Under plain two-phase commit the `DROP` would wait.
+- **Code that is under a second old is a trade-off, and no limit.** The store could compare `codeVersion` before a further database transaction follows a changed setting, and refuse if it has moved. That costs such work a scan of the catalog.
+  Until then it is a narrow way to commit a wrong value, and belongs among the known issues.
+- **A routine that is declared not to be volatile is a fair assumption.** If it makes a setting, its declaration is false, and PostgreSQL itself may then fold or skip the call. But the store believes that of every language other than SQL and PL/pgSQL,
+  and the guarantees name only C.
