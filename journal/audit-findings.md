@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-[The last run](#the-whole-audit-at-8dd6dd6e) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The last whole run](#the-whole-audit-at-fa0fb13f) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -648,6 +648,64 @@ Each of the 6,441 locks that lasted over five seconds was matched to its cause.
 
 The rules also excused 2,739 lookups that waited for a bad disk ([record-8](bugs/record-8-lookups-wait-with-a-majority-up.md)), and 1,387 for a service that does not exist, after a majority had restarted.
 All 77 stores that lacked a commit were refused, and no other was. None of 722 handlers that stopped halfway committed anything. `…upgrade…` went from 28b0bb78.
+
+### Part of the audit at 21e45ddb
+
+A second checker ran 35 scenarios once each, on 32 cores, with no change to the audit. They are the `libraries-…` scenarios and `crowd-steps`, with the seeds that had failed above;
+every `reserve-…` and `joined-…` scenario, which cover the fixes since; and eleven others. **31 passed and 4 failed,** with 421,447 commits in all. **No answer was wrong, and no transaction was split.**
+The scenarios that fail by check-10, `replace-interrupted` and `force-and-groups` were not run, and nothing has fixed them.
+
+| failed | seed | violations | slowest answer, s | calls that committed | why |
+| --- | --- | --- | --: | --: | --- |
+| `libraries-agents` | 1817743743 | 496 `answered`, 2 `commits-again` | 18.0 | 12% | gunicorn fell behind. It had 332 of the 337 lookups that took over five seconds, and twice none of its tries committed. |
+| `libraries-applications` | 2766971036 | 382 `answered`, 1 `commits-again` | 13.1 | 12% | The same, with 131 of 140. |
+| `libraries-databases` | 529013926 | 41 `answered` | 3.9 | 26% | Calls with limits of milliseconds were answered after three seconds. The three that the report shows were gunicorn's. |
+| `libraries-one-python-process` | 1193889657 | 116 `answered` | 18.0 | 27% | Flask's own server fell behind, with 27 of 28 such lookups. The slowest lock took 4.9 s. |
+
+All four look like [lang-12](bugs/lang-12-threaded-python-collapses.md), though no process was profiled. So two processes of gunicorn, which is the supported way, do not keep up with this load either.
+The machine was busy. The first three ran two at a time, beside two other scenarios and other tests, and the Java application queued for a processor by up to 5 s a second. The fourth was the only one of its kind for most of its run.
+None was played alone, so it is not known whether they pass on an idle machine.
+
+In each of the four, the commonest abort by far was the limit on borrowed connections that 928b3838 added: "the store has no room for more open work". It accounts for at least 4,400 calls in each.
+Even the `libraries-heedless` and `libraries-bad-disk-and-blackout` that passed committed only 30% and 36% of their calls. No rule bounds that share.
+
+In those that passed, the times count from when P4's conditions were met, and leave out the waits that the rules excuse. One of those breaks P4: a lock in `restored-store`, by [core-14](bugs/core-14-a-contradicted-majority-waits.md).
+
+| passed | seed | slowest lock, s | slowest answer, s |
+| --- | --- | --: | --: |
+| `bad-disk-and-blackout` | 286314543 | 3.0 | 3.0 |
+| `blackout` | 3270340255 | 3.1 | 3.0 |
+| `blackout-and-late` | 1808405837 | 3.0 | 3.0 |
+| `chaos` | 1251807139 | 3.0 | 3.0 |
+| `crowd-steps` | 493304213 | 3.1 | 3.1 |
+| `every-disk-old-and-late` | 1168574535 | 3.0 | 3.0 |
+| `joined-careless` | 3614411180 | 0.3 | 1.6 |
+| `joined-clients` | 2371624570 | 3.1 | 2.9 |
+| `joined-events` | 827881718 | 3.1 | 3.0 |
+| `joined-grpc` | 933007472 | 0.2 | 0.1 |
+| `joined-grpc-halfway` | 72380038 | 0.1 | 0.2 |
+| `joined-halfway` | 3258766243 | 2.9 | 3.1 |
+| `joined-locks` | 831592902 | 0.0 | 0.0 |
+| `joined-restarts` | 3253549336 | 3.1 | 2.9 |
+| `joined-schema` | 4029885386 | 3.1 | 3.1 |
+| `last-commits-lost` | 2538525761 | 3.0 | 3.0 |
+| `libraries-bad-disk-and-blackout` | 3272021099 | 3.0 | 0.4 |
+| `libraries-chaos` | 2759078787 | 3.0 | 0.1 |
+| `libraries-heedless` | 3563234750 | 3.1 | 2.9 |
+| `other-cluster` | 1126165679 | 3.0 | 3.0 |
+| `reserve-bad-disk-and-blackout` | 219645470 | 2.9 | 3.0 |
+| `reserve-chaos` | 2216509973 | 3.0 | 0.4 |
+| `reserve-claims` | 2022603278 | 2.9 | 3.0 |
+| `reserve-replicas` | 955829583 | 3.0 | 3.1 |
+| `reserve-schema` | 1534798602 | 2.9 | 2.7 |
+| `reserve-unplugged` | 2175925250 | 3.1 | 3.2 |
+| `reserve-upgrade` | 2950614839 | 3.0 | 3.0 |
+| `restored-store` | 2694275495 | 3.0 | 3.0 |
+| `sql-chaos` | 928604861 | 3.0 | 1.0 |
+| `sql-lagging-standby` | 1294185392 | 2.5 | 2.7 |
+| `steps-snooped` | 681388991 | 3.0 | 3.0 |
+
+The same checker [reviewed the changes below](review-of-changed-checks-since-28b0bb78.md), and found two of the audit's to be weaker than before: the excuse for O15, and the move to gunicorn.
 
 ## Changes to the checkers
 
