@@ -168,3 +168,20 @@ With about one core or less, `TestUpgrade`, `TestKillAtEachStep` and `TestAHungH
 | Lab | 0648242 | `two-disks` and `two-disks-of-five`; and at 5,000 a second `blackout`, `blackout-old`, `old-disk` and `grow`; each on eight cores | No violation. The slowest took 2.6 s. |
 | Lab | 0648242 | `peak` and `hot-rows` on [machines that are far too small](test-runs.md#on-starved-machines), nine runs each | No violation, but the slowest took 4.9 s. |
 | [Separate machines](test-runs.md#power-lost-on-every-acceptor) | f5a504f | power lost on all three acceptors, at 30,000 a second with 400 service processes; two runs | No violation. The slowest took 1.2 s. |
+
+## Fresh seeds at af61f957
+
+| kind | seeds | failed |
+| --- | --- | --: |
+| ordinary | 500,001 to 502,000 | 0 |
+| steps | 1,000,500,001 to 1,000,500,600 | 0 |
+| restores | 2,000,500,001 to 2,000,500,800 | 0 |
+| rival stores | 3,000,500,001 to 3,000,500,600 | 2 |
+| even groups | 10,000,500,001 to 10,000,500,600 | 0 |
+
+That is 4,600 of the 20,000 that the new rules should have. Neither failure changed an outcome, and both are open.
+
+- **3000500258.** A failover has the original ask for its name afresh, with a new mark, and for that moment no live writer serves. A copy that lacks no mark asks at the same instant, and both post that they take over.
+  The original then finds that it lacks the copy's mark, and since it has served before, it reports a fork. The first thing to try is that a process which is only being admitted again keeps its old mark live, and goes on judging.
+- **3000500402.** A hostile service has been revoked, one acceptor has a bad disk, and two of five are away. One acceptor repeats an inquiry at ballot 5, though the others have promised ballot 8, and the part stays held.
+  It resembles core-14, but that was not established, and nor was whether 28b0bb78 does the same.
