@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,9 +39,11 @@ type Dialect struct {
 	// between them. It stops the next part there by other means, and returns once that has stopped.
 	Stall func(db *Database, prepare func()) (resume func())
 
-	server    func() (*localdb.Server, error)
-	databases int
+	server func() (*localdb.Server, error)
 }
+
+// databases numbers those of all tests, some of which are parallel.
+var databases atomic.Int64
 
 // Main runs a package's tests, which share one server and so must not be parallel.
 func (d *Dialect) Main(m *testing.M) {
@@ -128,8 +131,7 @@ func (d *Dialect) Database(t *testing.T) *Database {
 }
 
 func (d *Dialect) databaseOn(t *testing.T, server *localdb.Server) *Database {
-	d.databases++
-	db := &Database{t: t, dialect: d, server: server, name: fmt.Sprint("test", d.databases)}
+	db := &Database{t: t, dialect: d, server: server, name: fmt.Sprint("test", databases.Add(1))}
 	Check(t, server.Create(db.name))
 	db.DSN = server.DSN(db.name)
 	var err error
