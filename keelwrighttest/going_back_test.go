@@ -3,7 +3,6 @@ package keelwrighttest_test
 import (
 	"context"
 	"errors"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,7 +36,7 @@ func newReplicated(t *testing.T) *replicated {
 func (s *replicated) stall() (resume func()) {
 	s.marking.Lock()
 	dir := s.t.TempDir()
-	if err := errors.Join(s.DB.Sync(s.t.Context()), os.CopyFS(dir, os.DirFS(s.dir))); err != nil {
+	if err := errors.Join(s.DB.Sync(s.t.Context()), snapshot(dir, s.dir)); err != nil {
 		s.t.Fatal(err)
 	}
 	s.standby = openVesselIn(s.t, dir)

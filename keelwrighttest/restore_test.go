@@ -2,7 +2,6 @@ package keelwrighttest_test
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -41,7 +40,7 @@ func TestRestoringOneServiceDoesNotChangeASavedOutcome(t *testing.T) {
 			profile, dir := cluster.ServiceProfile("vessel"), t.TempDir()
 			live, backup := filepath.Join(dir, "vessel"), filepath.Join(dir, "backup")
 			serveFrom(t, profile, live)()
-			if err := os.CopyFS(backup, os.DirFS(live)); err != nil {
+			if err := snapshot(backup, live); err != nil {
 				t.Fatal(err)
 			}
 			defer serveFrom(t, cluster.ServiceProfile("billing"), filepath.Join(dir, "billing"))()
