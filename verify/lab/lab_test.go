@@ -61,6 +61,17 @@ func mustHold(t *testing.T, s *scenario.Scenario) (*report.Report, string) {
 	return r, out
 }
 
+func TestClientsThatShareProcessesOfferTheWholeLoad(t *testing.T) {
+	t.Parallel()
+	s := small(t, "1s", "", "cluster.clients=5", "cluster.client_processes=2", "cluster.procs=2")
+	if processes := s.Plan().Processes; !slices.Equal(processes[len(processes)-1].Clients, []int{1, 3}) {
+		t.Errorf("the clients were dealt as %+v", processes)
+	}
+	if r, _ := mustHold(t, s); r.Offered != 100 || !strings.Contains(r.Summary(), "GOMAXPROCS=2") {
+		t.Errorf("want 100 bookings, and a word about the limit:\n%s", r.Summary())
+	}
+}
+
 func TestARunRecordsEverything(t *testing.T) {
 	t.Parallel()
 	r, out := mustHold(t, small(t, "1s", ""))

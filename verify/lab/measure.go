@@ -106,7 +106,7 @@ func recordingPlace(otherwise string) string {
 }
 
 func (r *run) measureMachine() (m history.Machine, err error) {
-	m.Cores = runtime.NumCPU()
+	m.Cores, m.Procs = runtime.NumCPU(), r.scenario.Cluster.Procs
 	if m.RoundTrip, err = measureRoundTrip(); err != nil {
 		return m, err
 	}

@@ -118,8 +118,11 @@ func (p *process) command() (*exec.Cmd, error) {
 	}
 	cmd := exec.Command(self, p.Name) // the argument is only for ps
 	cmd.Stdout, cmd.Stderr = p.log, p.log
-	// No setting of the Go runtime is added, since a user's processes would not have it.
+	// No setting of the Go runtime is added that a user's processes would not have. A CPU limit sets GOMAXPROCS.
 	cmd.Env = append(os.Environ(), child.EnvSpec+"="+string(encoded))
+	if procs := r.scenario.Cluster.Procs; procs > 0 && p.Kind != scenario.Acceptor {
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", procs))
+	}
 	if p.Kind == scenario.Service && p.diskLosses > 0 { // the lab is the operator who accepts the loss, so that the run can show it
 		cmd.Env = append(cmd.Env, fmt.Sprint("KEELWRIGHT_STORE_GENERATION=", p.diskLosses))
 	}

@@ -39,10 +39,10 @@ func Sampled(id keelwright.ID) bool { return id[len(id)-5] == 0 }
 // A booker turns a client's arrivals into transactions.
 type booker struct {
 	*child
-	client system.Client
-	names  []string // by service
-	handed chan *job
-	idle   atomic.Int32
+	clients []system.Client
+	names   []string // by service
+	handed  chan *job
+	idle    atomic.Int32
 }
 
 // A job is a booking in flight. It is also the booking's context, which is how a trace finds it.
@@ -68,7 +68,7 @@ func (c *child) book(ctx context.Context) (err error) {
 	for s := range c.setup.Scenario.Cluster.Services {
 		b.names = append(b.names, scenario.ServiceName(s))
 	}
-	b.client, err = c.system.Dial(ctx, c.node, keelwright.Trace{
+	trace := keelwright.Trace{
 		Submit: func(ctx context.Context, id keelwright.ID, _ []keelwright.Op) {
 			j := ctx.Value(jobKey{}).(*job)
 			c.recorder.Submit(j.record, id)
@@ -77,11 +77,18 @@ func (c *child) book(ctx context.Context) (err error) {
 			}
 		},
 		Told: b.told,
-	})
-	if ctx.Err() != nil {
+	}
+	nodes := c.node.EachClient()
+	b.clients = make([]system.Client, len(nodes))
+	errs := make([]error, len(nodes))
+	var dialling sync.WaitGroup
+	for i, node := range nodes {
+		dialling.Go(func() { b.clients[i], errs[i] = c.system.Dial(ctx, node, trace) })
+	}
+	if dialling.Wait(); ctx.Err() != nil {
 		return nil
 	}
-	if err != nil {
+	if err := errors.Join(errs...); err != nil {
 		return err
 	}
 	c.setReady()
@@ -90,8 +97,14 @@ func (c *child) book(ctx context.Context) (err error) {
 		err = b.generate(ctx)
 	case <-ctx.Done():
 	}
-	return errors.Join(err, b.client.Close())
+	for _, client := range b.clients {
+		err = errors.Join(err, client.Close())
+	}
+	return err
 }
+
+// client draws one of the process's clients.
+func (b *booker) client() system.Client { return b.clients[rand.N(len(b.clients))] }
 
 // generate takes up each booking when it is due, until ctx ends.
 func (b *booker) generate(ctx context.Context) error {
@@ -166,7 +179,7 @@ func (b *booker) commit(j *job) {
 	for i, s := range j.Services {
 		ops[i] = keelwright.Op{Service: b.names[s], Payload: j.Payload(i)}
 	}
-	_, err := b.client.Commit(j, ops...)
+	_, err := b.client().Commit(j, ops...)
 	b.recorder.End(j.record, resultOf(err))
 }
 
@@ -190,7 +203,7 @@ func (b *booker) lookup(id keelwright.ID) {
 	defer b.busy.Add(-1)
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	must(Lookup(ctx, b.client, b.recorder, id))
+	must(Lookup(ctx, b.client(), b.recorder, id))
 }
 
 // Lookup makes and records a status query. An answer of unknown is not an error.

@@ -44,7 +44,7 @@ func (b *booker) keeper(key uint64) history.Service {
 
 // stepThrough makes a booking in the style of steps or of results.
 func (b *booker) stepThrough(j *job) error {
-	client, l := b.client.(*keelwright.Client), b.setup.Scenario.Load
+	client, l := b.client().(*keelwright.Client), b.setup.Scenario.Load
 	var opts []keelwright.TxOption
 	if j.key != 0 {
 		opts = append(opts, keelwright.Key(b.names[b.keeper(j.key)], strconv.FormatUint(j.key, 16)))

@@ -120,6 +120,7 @@ type Counters struct {
 // Machine describes where the run took place.
 type Machine struct {
 	Cores     int           `json:"cores"`
+	Procs     int           `json:"procs,omitempty"` // the GOMAXPROCS of services and clients, if the scenario set it
 	RoundTrip time.Duration `json:"round_trip_ns"`
 	Sync      time.Duration `json:"sync_ns"` // of the real disk
 	// ModelledSync is how long a sync was measured to take on the modelled disks, if the run had them.

@@ -64,7 +64,7 @@ func (st *Stream) restart(at time.Duration) {
 	}
 	st.conditions = c
 	// Uniform clients take turns rather than arrive all at once.
-	turn := float64(st.plan.Processes[st.process].Index) / float64(st.scenario.Cluster.Clients)
+	turn := float64(st.plan.Processes[st.process].Index) / float64(st.scenario.Cluster.ProcessesOfClients())
 	st.next = st.after(at, turn)
 }
 
@@ -77,7 +77,7 @@ func (st *Stream) after(at time.Duration, gaps float64) time.Duration {
 	if l.Arrivals == "poisson" {
 		gaps = st.rng.ExpFloat64()
 	}
-	seconds := gaps * float64(st.scenario.Cluster.Clients) / l.Rate
+	seconds := gaps * float64(st.scenario.Cluster.ProcessesOfClients()) / l.Rate
 	if seconds > (st.scenario.Duration.Duration - at).Seconds() {
 		return scenario.Forever
 	}

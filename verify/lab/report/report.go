@@ -100,6 +100,7 @@ type PerBooking struct {
 // Machine says what the figures should be read against.
 type Machine struct {
 	Cores         int         `json:"cores"`
+	Procs         int         `json:"procs,omitempty"` // the GOMAXPROCS of services and clients, if the scenario set it
 	RoundTrip     Millis      `json:"round_trip_ms"`
 	Sync          Millis      `json:"sync_ms"` // of the real disk
 	ModelledSync  Millis      `json:"modelled_sync_ms,omitempty"`
@@ -188,13 +189,17 @@ func (r *Report) rows() []row {
 	}
 }
 
-// Caveat goes before the figures wherever they are shown. It is empty if the disk was real.
+// Caveat goes before the figures wherever they are shown. It is empty if the disk was real and no CPU limit was set.
 func (r *Report) Caveat() string {
-	if r.Disk != ModelledDisk {
-		return ""
+	var caveats []string
+	if r.Disk == ModelledDisk {
+		caveats = append(caveats, fmt.Sprintf("These figures are modelled: each process had its files in memory, and a sync took %v ms. On the real disk, when idle, it took %v ms.",
+			r.Machine.ModelledSync, r.Machine.Sync))
 	}
-	return fmt.Sprintf("These figures are modelled: each process had its files in memory, and a sync took %v ms. On the real disk, when idle, it took %v ms.",
-		r.Machine.ModelledSync, r.Machine.Sync)
+	if r.Machine.Procs > 0 {
+		caveats = append(caveats, fmt.Sprintf("Services and clients ran with GOMAXPROCS=%d, as under a CPU limit.", r.Machine.Procs))
+	}
+	return strings.Join(caveats, " ")
 }
 
 func (r *Report) verdict() string {

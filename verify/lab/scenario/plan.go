@@ -26,6 +26,7 @@ type Process struct {
 	Index    int    `json:"index"` // among the processes of its kind
 	Zone     int    `json:"zone"`
 	Services []int  `json:"services,omitempty"`
+	Clients  []int  `json:"clients,omitempty"`
 	Group    int    `json:"group,omitempty"`   // of an acceptor
 	Member   int    `json:"member,omitempty"`  // and its number there
 	Replica  int    `json:"replica,omitempty"` // replicas of the same services are listed together
@@ -50,6 +51,9 @@ type Fault struct {
 
 // ServiceName returns the name of the service with the given number.
 func ServiceName(service int) string { return "s" + strconv.Itoa(service) }
+
+// ClientName returns the name of the client with the given number. A process is named for its first client.
+func ClientName(client int) string { return "client-" + strconv.Itoa(client) }
 
 // Plan expands a valid scenario. An event due after the window does not happen, and one that
 // would be undone after it is undone at its end.
@@ -177,8 +181,11 @@ func (c Cluster) deal(faults []Fault) []Process {
 	for i, service := range alone {
 		replicate(len(shared)+i, fmt.Sprint("service-", service), []int{service})
 	}
-	for i := range c.Clients {
-		add(Client, i, fmt.Sprint("client-", i), nil)
+	for i := range c.ProcessesOfClients() {
+		add(Client, i, ClientName(i), nil)
+		for p, client := &processes[len(processes)-1], i; client < c.Clients; client += c.ProcessesOfClients() {
+			p.Clients = append(p.Clients, client)
+		}
 	}
 	return processes
 }
@@ -220,6 +227,8 @@ func (p Process) matches(sel Selector) bool {
 		return true
 	case sel.Kind == Service:
 		return slices.Contains(p.Services, sel.Index)
+	case sel.Kind == Client:
+		return slices.Contains(p.Clients, sel.Index)
 	}
 	return sel.Index == p.Index
 }

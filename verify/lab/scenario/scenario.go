@@ -50,6 +50,11 @@ type Cluster struct {
 	Clients          int      `toml:"clients" json:"clients"`
 	Zones            int      `toml:"zones" json:"zones"`
 
+	// ClientProcesses is how many processes the clients share. 0 gives each its own.
+	ClientProcesses int `toml:"client_processes" json:"client_processes,omitempty"`
+	// Procs is the GOMAXPROCS of services and clients, as a container's CPU limit would set it. 0 leaves Go's default.
+	Procs int `toml:"procs" json:"procs,omitempty"`
+
 	// TCPRTOMin is TCP's least retransmission timeout, for 2pc-etcd. 0 leaves the kernel's 200 ms.
 	TCPRTOMin Duration `toml:"tcp_rto_min" json:"tcp_rto_min,omitzero"`
 }

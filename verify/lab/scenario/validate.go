@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -95,6 +96,9 @@ func (s *Scenario) MostKeys() int {
 // Modelled reports whether each process has a modelled disk of its own in place of the machine's.
 func (c Cluster) Modelled() bool { return c.Disk == "own" }
 
+// ProcessesOfClients returns how many processes run clients.
+func (c Cluster) ProcessesOfClients() int { return cmp.Or(c.ClientProcesses, c.Clients) }
+
 func (c Cluster) validate(p *problems) {
 	p.oneOf("system", c.System, "keelwright", "2pc", "2pc-etcd")
 	p.oneOf("store", c.Store, "embedded", "postgres", "postgres-reserve", "mariadb")
@@ -116,6 +120,8 @@ func (c Cluster) validate(p *problems) {
 	p.require(!c.OneServer || c.SQL() && !c.Reserves(), `one_server needs the store "postgres" or "mariadb"`)
 	within(p, "service_processes", c.ServiceProcesses, 1, maxProcesses)
 	within(p, "clients", c.Clients, 1, maxProcesses)
+	within(p, "client_processes", c.ClientProcesses, 0, c.Clients)
+	within(p, "procs", c.Procs, 0, 1024)
 	within(p, "zones", c.Zones, 1, maxProcesses)
 }
 

@@ -46,7 +46,11 @@ func issueProfiles(c scenario.Cluster, nodes []Node, format func(*config.Profile
 	if err != nil {
 		return err
 	}
+	var holders []Node
 	for _, n := range nodes {
+		holders = append(holders, n.EachClient()...)
+	}
+	for _, n := range holders {
 		// Nobody is told of a younger group. Clients and services know only of the first.
 		if err := authority.SetAcceptors(acceptorsOf(nodes, n.Group)); err != nil {
 			return err

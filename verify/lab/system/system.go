@@ -63,6 +63,16 @@ type Node struct {
 // Profile returns the path of the node's configuration, which no disk fault touches.
 func (n Node) Profile() string { return filepath.Join(filepath.Dir(n.Dir), "profiles", n.Name+".toml") }
 
+// EachClient returns the node as each of its clients sees it, with a name and so a credential of its own.
+func (n Node) EachClient() []Node {
+	nodes := []Node{n}
+	for i := 1; i < len(n.Clients); i++ {
+		n.Name = scenario.ClientName(n.Clients[i])
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
 // For returns the system that a valid scenario asks for, or says why it cannot run it.
 func For(s *scenario.Scenario, logger *slog.Logger) (System, error) {
 	switch s.Cluster.System {
