@@ -69,7 +69,7 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&addresses, "acceptors", nil, "each acceptor's `HOST:PORT`, or HOST:PORT@ZONE; an odd number of them")
+	flags.StringSliceVar(&addresses, "acceptors", nil, "each acceptor's `HOST:PORT`, or HOST:PORT@ZONE; 4, 6 or an odd number of them")
 	flags.StringSliceVar(&settings.Services, "services", nil, "the `NAMES` of the services to issue credentials for")
 	flags.DurationVar(&settings.Retention, "retention", config.DefaultRetention, "how long outcomes can be looked up")
 	flags.DurationVar(&settings.VoteDeadline, "vote-deadline", config.DefaultVoteDeadline, "how long a service has to vote")
@@ -82,7 +82,7 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 }
 
 func printFounded(w io.Writer, l listing, services []string) {
-	fmt.Fprintf(w, "Made cluster %s. It keeps deciding with %d of its %d acceptors down.\n\n", l.Cluster, len(l.Acceptors)/2, len(l.Acceptors))
+	fmt.Fprintf(w, "Made cluster %s. It keeps deciding with %d of its %d acceptors down.\n\n", l.Cluster, (len(l.Acceptors)-1)/2, len(l.Acceptors))
 	t := newTable(w)
 	for _, a := range l.Acceptors {
 		t.row("  "+filepath.Dir(a.Profile)+"/", "move this folder to the machine at "+a.Address)

@@ -25,7 +25,7 @@ func TestBadInputMakesNothing(t *testing.T) {
 		"init c --acceptors a:1 --services x,y/z":    `service name "y/z"`,
 		"init c --acceptors a:1 --services x,x":      "named twice",
 		"init c --acceptors a:1 --vote-deadline 10s": "P4",
-		"dev --acceptors 4":                          "odd number",
+		"dev --acceptors 8":                          "odd number",
 		"serve":                                      "--profile",
 		"serve -p missing.toml":                      "no such file",
 		"issue service":                              "say what to issue",

@@ -33,7 +33,7 @@ const (
 
 // An Acceptor is one member of the cluster.
 type Acceptor struct {
-	ID      uint16 `toml:"id"`      // 16 times its group, plus its number there from 0 to 2F
+	ID      uint16 `toml:"id"`      // 16 times its group, plus its number there from 0
 	Address string `toml:"address"` // host:port; UDP for commits, TCP for the admin API
 
 	Zone       string `toml:"zone,omitempty"`       // machines that may fail together
@@ -161,9 +161,9 @@ func (s *ServerSettings) check() error {
 func CheckGroupSize(n int) error {
 	switch {
 	case n < 1 || n > maxGroupSize:
-		return fmt.Errorf("a group has 1 to %d acceptors, usually 3 or 5, not %d", maxGroupSize, n)
-	case n%2 == 0:
-		return fmt.Errorf("a group needs an odd number of acceptors: %d survive no more failures than %d", n, n-1)
+		return fmt.Errorf("a group has 1 to %d acceptors, usually 6 or 3, not %d", maxGroupSize, n)
+	case n%2 == 0 && n != 4 && n != 6: // two survive no failure, and larger even groups have not been through the model
+		return fmt.Errorf("a group has 4, 6 or an odd number of acceptors, not %d", n)
 	}
 	return nil
 }

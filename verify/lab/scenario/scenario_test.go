@@ -46,7 +46,7 @@ func TestMistakesAreErrors(t *testing.T) {
 		"[load]\nrate = nan":                 "load.rate",
 		"[load]\nparticipants = [1, 2, 3]":   "[least, most]",
 		"[load]\nparticipants = [3, 2]":      "participants[1]",
-		"[cluster]\nacceptors = 4":           "must be odd",
+		"[cluster]\nacceptors = 2":           "must be odd",
 		"[cluster]\nqueue_statements = true": "queue_statements needs",
 		"[cluster]\none_server = true":       "one_server needs",
 		"[cluster]\nreplicas = 2":            "SQL store",

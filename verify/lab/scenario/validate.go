@@ -109,7 +109,7 @@ func (c Cluster) validate(p *problems) {
 	p.require(c.TCPRTOMin.Duration == 0 || c.System == "2pc-etcd", "tcp_rto_min applies only to 2pc-etcd: the other systems do not use TCP")
 	within(p, "sync_time", c.SyncTime.Duration, 0, time.Second)
 	within(p, "acceptors", c.Acceptors, 1, 15)
-	p.require(c.Acceptors%2 == 1, "acceptors is %d, and must be odd: 2F+1 survive F failures", c.Acceptors)
+	p.require(c.Acceptors%2 == 1 || c.Acceptors == 4 || c.Acceptors == 6, "acceptors is %d, and must be odd, or 4 or 6", c.Acceptors)
 	within(p, "groups", c.Groups, 1, maxGroups)
 	within(p, "retention", c.Retention.Duration, time.Millisecond, maxTime)
 	within(p, "services", c.Services, 1, maxServices)
