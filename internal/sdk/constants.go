@@ -55,6 +55,9 @@ const (
 	// makes it seem slow and far away, and to spread out then would deepen the shortage.
 	stalledAfter = 1024
 	muchNearer   = 4 * time.Millisecond
+	// So is one whose quickest commits take this much longer than twice another member's. It is the longest
+	// for which coalescing holds a message.
+	soleAllowance = 24 * time.Millisecond
 )
 
 // Running a store (job.go, host.go).

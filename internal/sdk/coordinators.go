@@ -192,16 +192,18 @@ func pick(candidates []Candidate) Candidate {
 }
 
 // soleCoordinator returns the member that should coordinate all of a group's transactions, if there is
-// one. Services that are short of CPU wake a third as often for one acceptor as for three, so all
-// clients choose the first that is coalescing, unless it has stalled or another is much nearer.
+// one. Services that are short of CPU wake a third as often for one acceptor as for three. So while any member is
+// coalescing, all clients choose the first that is fit for it, unless another is much nearer.
 func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
+	if !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
+		return nil
+	}
 	i := slices.IndexFunc(candidates, func(x Candidate) bool {
-		return x.group() == g && x.coalescing.Load() && x.sinceCommit.Load() < stalledAfter
+		return x.group() == g && x.sinceCommit.Load() < stalledAfter && !slices.ContainsFunc(candidates, x.lagsBehind)
 	})
 	if i < 0 {
 		return nil
 	}
-	// Waits say nothing here, since the others have next to nothing to do and are bound to be quicker.
 	sole := &candidates[i]
 	for _, x := range candidates {
 		if x.group() == g && x.distance+muchNearer < sole.distance {
@@ -209,6 +211,13 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 		}
 	}
 	return sole
+}
+
+// lagsBehind reports whether even the quickest commits at an acceptor are slower than at another of its group, by
+// more than being the one that is busy and coalescing would explain.
+func (x Candidate) lagsBehind(other Candidate) bool {
+	theirs := time.Duration(other.usual.Load())
+	return x.group() == other.group() && theirs > 0 && time.Duration(x.usual.Load()) > 2*theirs+soleAllowance
 }
 
 // pickRelay chooses the acceptor for a try's steps. It avoids a sole coordinator, which has no time for

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,9 +62,10 @@ func TestPick(t *testing.T) {
 			}
 		}, 1, third},
 		{"the first member that coalesces, though busy and slower", 1, func(x []Candidate) {
-			coalesce(x, 100*time.Millisecond)
+			coalesce(x, 30*time.Millisecond)
 			x[0].begin()
 		}, 1, all},
+		{"the first member, when only another coalesces", 1, func(x []Candidate) { x[1].setCoalescing(true) }, 1, all},
 		{"such members of equal groups", 3, func(x []Candidate) { coalesce(x, 4*time.Millisecond) }, 1, third},
 		{"one that coalesces, and has stalled", 1, func(x []Candidate) {
 			coalesce(x, 4*time.Millisecond)
@@ -98,6 +100,27 @@ func TestPick(t *testing.T) {
 				t.Errorf("it got %.4f of the picks, want %+v", got, c.want)
 			}
 		})
+	}
+}
+
+// To spread over the other members would have every service wake for each of them.
+func TestClientsLeaveASlowSoleCoordinatorTogetherAndComeBack(t *testing.T) {
+	candidates := candidatesOf(1)
+	candidates[0].setCoalescing(true)
+	book := func(bookings int, waitAtFirst time.Duration) (picked [3]int) {
+		for range bookings {
+			i := slices.Index(candidates, pick(candidates))
+			picked[i]++
+			candidates[i].observe([]time.Duration{waitAtFirst, 8 * time.Millisecond, 8 * time.Millisecond}[i])
+		}
+		return picked
+	}
+	if picked := book(1000, 60*time.Millisecond); picked[0] > 60 || picked[1] < 900 {
+		t.Errorf("with the first member slow, the three got %v", picked)
+	}
+	book(50_000, 8*time.Millisecond)
+	if picked := book(1000, 8*time.Millisecond); picked[0] < 950 {
+		t.Errorf("after it recovered, the three got %v", picked)
 	}
 }
 
