@@ -128,10 +128,10 @@ var basicBugs = []bug{
 		{protocol, "case n >= s.Reach, s.Closed.Has(n) &&", "case n >= s.Reach, s.Closed.Has(n) && !s.Dropped.Has(n) &&"},
 	}},
 	{"trap4-no-record-aborts", "An acceptor with no record of a transaction says that it aborted.", []edit{
-		{protocol, "c.graceUntil = co.now +", `if !c.epoch.Knows(m.ID.Digest) {
-			co.net.Send(from.peer, protocol.Decision{ID: m.ID, Outcome: protocol.Aborted})
+		{protocol, "c.graceUntil = rs.now +", `if !c.epoch.Knows(m.ID.Digest) {
+			rs.net.Send(from.peer, protocol.Decision{ID: m.ID, Outcome: protocol.Aborted})
 		}
-		c.graceUntil = co.now +`},
+		c.graceUntil = rs.now +`},
 	}},
 	{"trap4-expired-aborts", "A client is told that an expired transaction aborted.", []edit{
 		{protocol, "d := protocol.Decision{ID: id, Outcome: protocol.Expired}", "d := protocol.Decision{ID: id, Outcome: protocol.Aborted}"},

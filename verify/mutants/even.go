@@ -16,7 +16,7 @@ var evenBugs = []bug{
 	}},
 	{"even-veto-in-ballot-0", "An even group's coordinator proposes an abort in ballot 0.", []edit{
 		{protocol, "case m.Vetoed && !co.even():", "case m.Vetoed:"},
-		{protocol, "!co.even() || paxos.IsFor(p.Ballot, p.Votes.Outcome())", "true"}, // or an assertion would stop it
+		{protocol, "!ld.even() || paxos.IsFor(p.Ballot, p.Votes.Outcome())", "true"}, // or an assertion would stop it
 	}},
 	{"even-direct-veto-in-ballot-0", "Or its members accept one there on the direct path.", []edit{
 		{protocol, "case ga.even() && g.prepared", "case false && g.prepared"},

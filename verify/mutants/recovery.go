@@ -25,13 +25,13 @@ var recoveryBugs = []bug{
 		{protocol, "Vetoed: m.State == protocol.PartVetoed, Cause", "Vetoed: true, Cause"},
 	}},
 	{"pressed-only-once", "A coordinator does not press a replica again, though its store could not answer.", []edit{
-		{protocol, "co.addReplicas(replicas, c, p.Service)", "co.addReplicas(replicas, c, p.Service)[1:]"},
+		{protocol, "co.peers.addReplicas(replicas, c, p.Service)", "co.peers.addReplicas(replicas, c, p.Service)[1:]"},
 	}},
 	{"gatherer-does-not-press", "An acceptor that is gathering the votes begins a higher ballot, which shuts them out.", []edit{
 		{protocol, "case tk.awaitsDirectVotes(c):", "case false:"},
 	}},
 	{"pressed-veto-is-a-yes", "An acceptor that presses for a direct vote takes a veto for a part that is held.", []edit{
-		{protocol, "tk.coordinator.leaveBallotZero(c)\n\t\t}\n\t}\n\tc.pressAnswered", "m.State = protocol.PartHeld\ntk.gatherer.onHeld(from, m)\n}\n}\nc.pressAnswered"},
+		{protocol, "tk.leader.leaveBallotZero(c)\n\t\t}\n\t}\n\tc.pressAnswered", "m.State = protocol.PartHeld\ntk.gatherer.onHeld(from, m)\n}\n}\nc.pressAnswered"},
 	}},
 	{"report-has-a-result", "An acceptor that counts a report as a vote gives the client an empty result for it.", []edit{
 		{protocol, "if g.Results {\n\t\t\tg.results, g.Client", "if false {\ng.results, g.Client"},
@@ -49,10 +49,10 @@ var recoveryBugs = []bug{
 		{protocol, "a.acceptors() >= WideSize(a.Size) }", "a.acceptors() >= min(a.Size/2+2, WideSize(a.Size)) }"},
 	}},
 	{"wide-quorum-asks-nobody", "After a majority has restarted, a transaction with no record is aborted at once.", []edit{
-		{protocol, "inDoubt && co.awaitsReports(c)", "false"},
+		{protocol, "inDoubt && ld.inquirer.awaitsReports(c)", "false"},
 	}},
 	{"closing-waits-for-nobody", "After a majority has restarted, epochs close before the participants can turn up.", []edit{
-		{protocol, "if cl.peers.majorityRestarted(s) && cl.now < cl.coordinator.reconnectedBy(s) {", "if false {"},
+		{protocol, "if cl.peers.majorityRestarted(s) && cl.now < cl.reconnectedBy(s) {", "if false {"},
 	}},
 	{"list-is-never-doubted", "After a majority has restarted, a list's abort is told without asking the services.", []edit{
 		{protocol, "list.Doubtful = doubtful && latest.IsZero()", "list.Doubtful = doubtful && false"},
@@ -188,7 +188,7 @@ var recoveryBugs = []bug{
 		{protocol, "return !ps.runningSince(s) && slices", "return false && slices"},
 	}},
 	{"refusal-from-the-unrestarted-is-ignored", "A leader repeats its commit in ballot 0 to a member that refuses, if its series names that incarnation.", []edit{
-		{protocol, "c.refusedBy.Add(from)", "c.refusedBy |= 1 << from &^ co.peers.tallyOf(1<<from, c.epoch.series).Unrestarted()"},
+		{protocol, "c.refusedBy.Add(from)", "c.refusedBy |= 1 << from &^ ld.peers.tallyOf(1<<from, c.epoch.series).Unrestarted()"},
 	}},
 	{"lost-disk-never-counts", "A lost disk does not count even with every participant.", []edit{
 		{protocol, "a.Majority() && a.Participants == All", "a.Intact > a.Size/2 && a.Participants == All"},
@@ -269,7 +269,7 @@ var recoveryBugs = []bug{
 		{protocol, "d.HasEveryCatalog() ||", "d.catalogs.Count()+1 > len(d.seen)/2 ||"},
 	}},
 	{"own-ballot-not-promised", "An acceptor that is ignoring requests can use one of its ballots twice.", []edit{
-		{protocol, "co.ledger.write(protocol.Phase1a{ID: c.id, Ballot: c.highest})", ""},
+		{protocol, "ld.ledger.write(protocol.Phase1a{ID: c.id, Ballot: c.highest})", ""},
 	}},
 
 	// The participants' answers, and the value that follows from them.
@@ -292,7 +292,7 @@ var recoveryBugs = []bug{
 		{protocol, "counted := p.reported &^ p.dissenters()", "counted := p.reported"},
 	}},
 	{"register-before-majority", "The participants are sent a proposal that no majority has accepted.", []edit{
-		{protocol, "if c.Phase() == paxos.Accepting && !co.peers.isMajority(c.tally.Heard()) {", "if false {"},
+		{protocol, "if c.Phase() == paxos.Accepting && !iq.peers.isMajority(c.tally.Heard()) {", "if false {"},
 	}},
 	{"split-ballot-0-commits", "With both values in ballot 0, a bare majority takes the commit.", []edit{
 		{protocol, "case p.split(), p.lacksList():", "case p.lacksList():"},
@@ -375,7 +375,7 @@ var recoveryBugs = []bug{
 		{protocol, "if in.closingAccepted.IsZero() || p != nil && !p.Ballot.Less(in.closingAccepted) {", "if true {"},
 	}},
 	{"closing-never-outbid", "A transaction waits for a closing that cannot finish.", []edit{
-		{protocol, "return !tk.coordinator.canAskParticipant(c) || tk.peers.canGoWide(c.epoch.series) && tk.now < c.closingGraceUntil", "return true"},
+		{protocol, "return !tk.peers.canAskParticipant(c) || tk.peers.canGoWide(c.epoch.series) && tk.now < c.closingGraceUntil", "return true"},
 	}},
 	{"closing-awaited-past-deadline", "A transaction waits as long for a closing after its vote deadline as before.", []edit{
 		{protocol, "time.Second, 200 * time.Millisecond", "time.Second, time.Second"},
@@ -395,7 +395,7 @@ var recoveryBugs = []bug{
 		{protocol, " || r.ID(id.Epoch) != id", ""},
 	}},
 	{"report-for-another", "A service may report on another's part.", []edit{
-		{protocol, "if !slices.Contains(from.Services, m.Service) {\n\t\tco.misconduct.Impersonations++", "if false {"},
+		{protocol, "if !slices.Contains(from.Services, m.Service) {\n\t\tiq.misconduct.Impersonations++", "if false {"},
 	}},
 	{"unknown-epoch-ignored", "A majority that never heard of an epoch does not recover its transactions.", []edit{
 		{protocol, "e != nil || !lg.unheardOf(name) {", "true {"},

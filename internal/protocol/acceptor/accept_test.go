@@ -21,7 +21,7 @@ func TestOnlyAnAnswerThatCountsInNoBallotLeavesBeforeTheSync(t *testing.T) {
 	} {
 		b := newBench()
 		id := protocol.ID{Epoch: b.othersEpoch()}
-		b.coordinator.newCoordination(b.ledger.openEpoch(id.Epoch), id).SetServices(services)
+		b.underWay.begin(b.ledger.openEpoch(id.Epoch), id).SetServices(services)
 		b.hear(1, 2, protocol.Phase2a{ID: protocol.ID{Epoch: id.Epoch, Digest: protocol.Digest{1}}, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: services}}})
 		if c.accepted {
 			b.hear(1, 2, protocol.Phase2a{ID: id, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: services}}})

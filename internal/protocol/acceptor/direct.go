@@ -53,7 +53,7 @@ func (ps *peers) reviewVotePath() {
 
 // chooseVotePath has every acceptor gather a transaction's votes, if that is the quicker way, or if a service is
 // so slow that the others would have no time to collect them again.
-func (co *coordinator) chooseVotePath(c *coordination, submitter *session) {
+func (co *collector) chooseVotePath(c *coordination, submitter *session) {
 	slow := co.peers.path.spare && slices.ContainsFunc(c.parts, func(p part) bool { return p.service.latency >= lateVote })
 	if c.direct = (co.peers.path.direct || slow) && co.keepsUp(submitter.peer); c.direct {
 		m := protocol.Gather{ID: c.id, Services: c.Services(), Client: submitter.clientName(), Results: c.stepped != nil}

@@ -2,15 +2,18 @@
 // whichever transactions it is asked to coordinate. [Acceptor] hands each message and timer to one
 // of its components, and each component names the others that it uses.
 //
-// The paper is in three files, which apply the rules of package paxos. Read them first:
+// The paper is in four files, which apply the rules of package paxos. Read them first:
 //
-//	accept.go       the voter, which promises and accepts
-//	coordinate.go   the coordinator in ballot 0, from Submit to Decision
-//	recover.go      the coordinator in higher ballots
+//	accept.go    the voter, which promises and accepts
+//	collect.go   the collector, from Submit to the last vote
+//	lead.go      the leader's phase 2, from there to the outcome
+//	recover.go   its phase 1, in higher ballots
 //
 // A mistake can give a wrong answer in those, and in these:
 //
 //	acceptor.go, config.go, env.go    the components, and what they share
+//	coordination.go                   what we keep of each transaction that we coordinate
+//	announce.go, ask.go               who is told an outcome, and what follows a question about one
 //	sessions.go, services.go          who is connected, and what each may say
 //	bindings.go                       which store has each service's name
 //	marks.go                          which processes have shown that they share that store

@@ -72,9 +72,9 @@ func TestAServiceThatKeepsTooManyListsCommitsNothingByItself(t *testing.T) {
 		b.peers.services["rogue"].keptLists = c.kept
 
 		id := protocol.ID{Epoch: protocol.Epoch{Series: 1}}
-		tx := b.coordinator.newCoordination(b.ledger.adoptEpoch(id.Epoch), id)
+		tx := b.underWay.begin(b.ledger.adoptEpoch(id.Epoch), id)
 		tx.SetServices(c.services)
-		b.coordinator.beginBallot(tx)
+		b.leader.beginBallot(tx)
 		b.Receive(0, peer, protocol.Report{ID: id, Service: "rogue", State: protocol.PartHeld, Register: protocol.Register{Promised: tx.Ballot()}})
 		if heeded := tx.Prepared() != 0; heeded != c.heeded {
 			t.Errorf("with %d lists kept, in a transaction of %v: its report was heeded: %v", c.kept, c.services, heeded)

@@ -70,24 +70,24 @@ func (svc *service) measureVote(took time.Duration) {
 	svc.measures.VoteSeconds += float64(took) * 1e-9
 }
 
-func (co *coordinator) measureDecision(c *coordination, outcome protocol.Outcome, why protocol.Why) {
+func (an *announcer) measureDecision(c *coordination, outcome protocol.Outcome, why protocol.Why) {
 	if len(c.parts) > 0 {
-		co.measures.Wait.add(co.now - c.enteredAt)
+		an.measures.Wait.add(an.now - c.enteredAt)
 	}
-	if co.cfg.OnDecided != nil && outcome != protocol.Expired {
-		co.decided = Decided{c.id, outcome, why, co.now - c.enteredAt, c.Services(), c.instructions(co.decided.Instructions[:0])}
-		co.cfg.OnDecided(&co.decided)
+	if an.cfg.OnDecided != nil && outcome != protocol.Expired {
+		an.decided = Decided{c.id, outcome, why, an.now - c.enteredAt, c.Services(), c.instructions(an.decided.Instructions[:0])}
+		an.cfg.OnDecided(&an.decided)
 	}
 	if outcome != protocol.Aborted {
 		return
 	}
-	co.measures.Aborts[why.Cause]++
-	if svc := co.peers.services[why.Service]; svc != nil {
+	an.measures.Aborts[why.Cause]++
+	if svc := an.peers.services[why.Service]; svc != nil {
 		svc.measures.Aborts++
 	}
 }
 
-func (co *coordinator) measureRefusal(why protocol.Why) {
+func (co *collector) measureRefusal(why protocol.Why) {
 	co.measures.Refusals[why.Cause]++
 	if svc := co.peers.services[why.Service]; svc != nil {
 		svc.measures.Refusals++

@@ -18,7 +18,7 @@ func BenchmarkMeasures(b *testing.B) {
 			svc.measureVote(a.now)
 		}
 		a.measures.Sync.add(a.now / 4)
-		a.coordinator.measureDecision(c, protocol.Committed, protocol.Why{})
+		a.announcer.measureDecision(c, protocol.Committed, protocol.Why{})
 	}
 }
 
@@ -29,7 +29,7 @@ func BenchmarkStatus(b *testing.B) {
 		a.peers.service(fmt.Sprint("service-", i))
 	}
 	for i := range 1000 {
-		a.coordinator.coordinations.Set(&coordination{}, protocol.Time(i))
+		a.underWay.Set(&coordination{}, protocol.Time(i))
 	}
 	for b.Loop() {
 		a.Status()

@@ -27,14 +27,14 @@ func TestNothingIsForcedThatALostDisksAnswerMayYetDecide(t *testing.T) {
 			b.Connected(b.now, service, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}})
 			b.Receive(b.now, service, protocol.Ask{ID: id})
 			b.log.append(b.catchUp.diskRecord()) // our own answer waits for this
-			b.coordinator.propose(b.coordinator.find(id), *b.ledger.epoch(id.Epoch).Accepted(id.Digest))
+			b.leader.propose(b.underWay.find(id), *b.ledger.epoch(id.Epoch).Accepted(id.Digest))
 			b.hear(1, 1, protocol.Phase2b{ID: id})
 			b.Disconnected(b.now, service)
 		},
 		"a closing": func(b *bench, id protocol.ID) {
 			b.closer.startClosing(b.ledger.epoch(id.Epoch))
 			b.run()
-			ballot := b.closer.underWay(id.Epoch).ballot
+			ballot := b.closer.find(id.Epoch).ballot
 			for _, answer := range []protocol.Message{protocol.Close1b{Epoch: id.Epoch, Promised: ballot}, protocol.Close2b{Epoch: id.Epoch, Ballot: ballot, Fingerprint: paxos.Fingerprint(b.ledger.epoch(id.Epoch).Close1b(id.Epoch).List)}} {
 				b.hear(1, 1, answer)
 				b.hear(1, 2, answer)
@@ -59,7 +59,7 @@ func TestAClosingUnderWayDoesNotEndOnTheWordOfLostDisks(t *testing.T) {
 	id := b.twoLostDisks(func(id protocol.ID) {
 		b.closer.startClosing(b.ledger.epoch(id.Epoch))
 		b.run()
-		ballot = b.closer.underWay(id.Epoch).ballot
+		ballot = b.closer.find(id.Epoch).ballot
 		b.hear(1, 1, protocol.Close1b{Epoch: id.Epoch, Promised: ballot})
 	})
 	b.hear(1, 2, protocol.Close1b{Epoch: id.Epoch, Promised: ballot})
@@ -101,8 +101,8 @@ func TestAnIncarnationThatIsYoungerThanAPhaseDoesNotCountInIt(t *testing.T) {
 	s := protocol.Series{ID: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1, Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 1, 2}, Reach: 4}
 	b.hear(1, 1, s)
 	id := protocol.ID{Epoch: protocol.Epoch{Series: s.ID}}
-	c := b.coordinator.newCoordination(b.ledger.openEpoch(id.Epoch), id)
-	b.coordinator.beginBallot(c)
+	c := b.underWay.begin(b.ledger.openEpoch(id.Epoch), id)
+	b.leader.beginBallot(c)
 	b.run()
 	first := c.Ballot()
 	b.hear(1, 1, protocol.Phase1b{ID: id, Promised: first})
@@ -120,8 +120,8 @@ func TestAnswersFromBeforeASeriesWasKnownAreNoWideQuorum(t *testing.T) {
 	b.hear(1, 1, protocol.Hello{Version: 1, Incarnation: 11, Informed: true})
 	b.hear(1, 2, protocol.Hello{Version: 1, Incarnation: 12, Informed: true})
 	id := protocol.ID{Epoch: protocol.Epoch{Series: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1}}
-	c := b.coordinator.newCoordination(b.ledger.adoptEpoch(id.Epoch), id)
-	b.coordinator.beginBallot(c)
+	c := b.underWay.begin(b.ledger.adoptEpoch(id.Epoch), id)
+	b.leader.beginBallot(c)
 	b.run()
 	first := c.Ballot()
 	b.hear(1, 1, protocol.Phase1b{ID: id, Promised: first})
@@ -151,7 +151,7 @@ func TestNothingIsForcedAgainstAnOutcomeInASpilledEpoch(t *testing.T) {
 		b := newBench()
 		b.storage = spillingArchive{b, map[protocol.Epoch]protocol.EpochRecord{}}
 		id := b.twoLostDisks(func(id protocol.ID) {
-			b.coordinator.newCoordination(b.ledger.epoch(id.Epoch), id)
+			b.underWay.begin(b.ledger.epoch(id.Epoch), id)
 			b.hear(1, 1, protocol.Decision{ID: id, Outcome: protocol.Committed})
 		})
 		if spill {

@@ -34,7 +34,7 @@ func TestAnOutbidClosingLeavesTheTransactionTimeToFinish(t *testing.T) {
 	b.takeover.lag = 100 * time.Millisecond
 	b.closer.startClosing(b.ledger.openEpoch(e))
 	b.Tick(b.now)
-	higher := protocol.Ballot{Round: b.closer.underWay(e).ballot.Round + 1, Owner: 1}
+	higher := protocol.Ballot{Round: b.closer.find(e).ballot.Round + 1, Owner: 1}
 	b.hear(1, 1, protocol.Close1b{Epoch: e, Promised: higher})
 	if sendsWithin[protocol.Close1a](b, 15*b.takeover.lag) {
 		t.Error("the closing began another ballot within 15 phases' time")
@@ -50,7 +50,7 @@ func TestAClosingCountsOnlyAcceptancesOfItsOwnList(t *testing.T) {
 	e := b.othersEpoch()
 	b.closer.startClosing(b.ledger.openEpoch(e))
 	b.run()
-	c, other := b.closer.underWay(e), protocol.List{Committed: []protocol.Digest{{1}}}
+	c, other := b.closer.find(e), protocol.List{Committed: []protocol.Digest{{1}}}
 	for _, m := range []protocol.Message{protocol.Close1b{Epoch: e, Promised: c.ballot}, protocol.Close2b{Epoch: e, Ballot: c.ballot, Fingerprint: paxos.Fingerprint(other)}} {
 		b.hear(1, 1, m)
 		b.hear(1, 2, m)
@@ -67,8 +67,8 @@ func TestAClosingCountsOnlyAcceptancesOfItsOwnList(t *testing.T) {
 func TestABallotCountsOnlyAcceptancesOfItsOwnValue(t *testing.T) {
 	b := newBench()
 	id := protocol.ID{Epoch: b.othersEpoch()}
-	c, open := b.coordinator.newCoordination(b.ledger.openEpoch(id.Epoch), id), protocol.Ballot{Round: 1, Owner: 1}
-	b.coordinator.propose(c, protocol.Proposal{Ballot: open, Votes: protocol.Votes{Services: []string{"yard"}}})
+	c, open := b.underWay.begin(b.ledger.openEpoch(id.Epoch), id), protocol.Ballot{Round: 1, Owner: 1}
+	b.leader.propose(c, protocol.Proposal{Ballot: open, Votes: protocol.Votes{Services: []string{"yard"}}})
 	b.run()
 	for _, aborted := range []bool{true, false} {
 		b.hear(1, 1, protocol.Phase2b{ID: id, Ballot: open, Aborted: aborted})

@@ -34,8 +34,8 @@ func (a *Acceptor) Pending(now protocol.Time, atLeast time.Duration, most int) (
 		progress func() Progress
 	}
 	var waits []wait
-	for _, c := range a.coordinator.coordinations.Scheduled() {
-		waits = append(waits, wait{c.enteredAt, func() Progress { return a.coordinator.progress(now, c) }})
+	for _, c := range a.underWay.Scheduled() {
+		waits = append(waits, wait{c.enteredAt, func() Progress { return a.peers.progress(now, c) }})
 	}
 	for _, x := range a.doubter.timers.Scheduled() {
 		if x.presumed && x.held {
@@ -62,19 +62,19 @@ func (x *doubt) progress(now protocol.Time) Progress {
 	return p
 }
 
-func (co *coordinator) progress(now protocol.Time, c *coordination) Progress {
+func (ps *peers) progress(now protocol.Time, c *coordination) Progress {
 	p := Progress{ID: c.id, Age: max(now-c.enteredAt, 0), Phase: c.Phase().String(), Ballot: c.Ballot(), Services: c.Services(), Instructions: c.instructions(nil)}
 	for i, name := range c.askableServices() {
 		if c.Prepared()&(1<<i) != 0 {
 			p.Prepared = append(p.Prepared, name)
 		}
 		owesVote := c.Phase() == paxos.Voting && (c.Prepared()|c.deferred)&(1<<i) == 0
-		owesReport := c.inquiring && c.Driving() && !c.HasReported(i) || !co.canAskParticipant(c) && !co.peers.canGoWide(c.epoch.series)
+		owesReport := c.inquiring && c.Driving() && !c.HasReported(i) || !ps.canAskParticipant(c) && !ps.canGoWide(c.epoch.series)
 		if owesVote || owesReport {
 			p.Awaited = append(p.Awaited, name)
 		}
 	}
-	for m := range protocol.Member(co.cfg.Size) {
+	for m := range protocol.Member(ps.cfg.Size) {
 		if c.Phase() != paxos.Voting && c.Phase() != paxos.Yielding && !c.tally.Heard().Has(m) {
 			p.Unheard = append(p.Unheard, m)
 		}

@@ -16,7 +16,7 @@ import (
 // ballot 0, and presses the participant: an inquiry that raises nothing interrupts its handler, and has it vote either way.
 
 // mayPress reports whether the late votes are likely to be a quicker way to an outcome than a higher ballot.
-func (co *coordinator) mayPress(c *coordination) bool {
+func (co *collector) mayPress(c *coordination) bool {
 	for i, p := range c.parts {
 		if asked := co.peers.sessions[p.askedOn]; c.Prepared()&(1<<i) == 0 && (asked == nil || asked.suspect) {
 			return false
@@ -29,7 +29,7 @@ func (co *coordinator) mayPress(c *coordination) bool {
 
 // press asks each participant that has not voted. It goes on asking, since a store may be unable to answer until a hung
 // handler has been evicted. The other replicas are asked later too, in case that one has lost its store.
-func (co *coordinator) press(c *coordination) {
+func (co *collector) press(c *coordination) {
 	repeat := c.pressedAt != 0
 	if repeat {
 		c.repeats++
@@ -42,13 +42,13 @@ func (co *coordinator) press(c *coordination) {
 		}
 		replicas := []*session{co.peers.sessions[p.askedOn]}
 		if repeat {
-			replicas = co.addReplicas(replicas, c, p.Service)
+			replicas = co.peers.addReplicas(replicas, c, p.Service)
 		}
 		for _, s := range replicas {
 			co.net.Send(s.peer, protocol.Inquiry{ID: c.id, Service: p.Service, Account: c.accountTag()})
 		}
 	}
-	co.coordinations.Set(c, co.now+co.takeover.overdue(flow.RetryInterval))
+	co.underWay.Set(c, co.now+co.takeover.overdue(flow.RetryInterval))
 }
 
 // pressedFor reports whether we have pressed a service for a vote that has yet to come.
@@ -72,7 +72,7 @@ func (tk *takeover) pressForDirectVotes(c *coordination) {
 	c.pressedAt = cmp.Or(c.pressedAt, tk.now)
 	for i, name := range g.Services {
 		if g.voters[i] == 0 && tk.peers.services[name] != nil {
-			for _, s := range tk.coordinator.addReplicas(nil, c, name) {
+			for _, s := range tk.peers.addReplicas(nil, c, name) {
 				tk.net.Send(s.peer, protocol.Inquiry{ID: c.id, Service: name, Account: c.accountTag()})
 			}
 		}
@@ -90,7 +90,7 @@ func (tk *takeover) notePressAnswered(c *coordination, from *session, m protocol
 			tk.gatherer.onHeld(from, m)
 			return
 		case protocol.PartVetoed:
-			tk.coordinator.leaveBallotZero(c)
+			tk.leader.leaveBallotZero(c)
 		}
 	}
 	c.pressAnswered = true

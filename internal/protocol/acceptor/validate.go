@@ -15,7 +15,7 @@ const (
 )
 
 // validate checks that a transaction is what its id says, and that its sender may submit it.
-func (co *coordinator) validate(from *session, m protocol.Submit, roster protocol.Roster) ([]part, *protocol.Refusal) {
+func (co *collector) validate(from *session, m protocol.Submit, roster protocol.Roster) ([]part, *protocol.Refusal) {
 	invalid := func(service, reason string) ([]part, *protocol.Refusal) {
 		return nil, &protocol.Refusal{ID: m.ID, Why: protocol.Why{Cause: protocol.Invalid, Service: service, Reason: reason}}
 	}
@@ -41,10 +41,10 @@ func (co *coordinator) validate(from *session, m protocol.Submit, roster protoco
 
 // certify returns the participants in a roster, if it is the transaction's and the sender's
 // credential gives it a part in that.
-func (co *coordinator) certify(from *session, id protocol.ID, roster protocol.Roster) []string {
+func (s *session) certify(id protocol.ID, roster protocol.Roster) []string {
 	services := roster.Services(id)
-	forbidden := func(name string) bool { return from.LookupsOnly || len(from.Services) > 0 && !from.has(name) }
-	if from.Role == protocol.RoleParticipant && !slices.ContainsFunc(services, from.has) || from.Role == protocol.RoleClient && slices.ContainsFunc(services, forbidden) {
+	forbidden := func(name string) bool { return s.LookupsOnly || len(s.Services) > 0 && !s.has(name) }
+	if s.Role == protocol.RoleParticipant && !slices.ContainsFunc(services, s.has) || s.Role == protocol.RoleClient && slices.ContainsFunc(services, forbidden) {
 		return nil
 	}
 	return services

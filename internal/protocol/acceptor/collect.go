@@ -1,0 +1,157 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+)
+
+// The collector takes up submitted transactions, and collects their votes for the leader to propose in ballot 0.
+type collector struct {
+	*env
+	underWay  *underWay
+	leader    *leader
+	announcer *announcer
+	responder *responder
+	takeover  *takeover
+	ledger    *ledger
+	peers     *peers
+	admission *admission
+	calls     *callRelay
+}
+
+func (co *collector) onSubmit(from *session, m protocol.Submit) {
+	c, roster := co.underWay.find(m.ID), m.Roster()
+	if c != nil && !c.awaitsSubmit() {
+		co.responder.join(c, from, from.certify(m.ID, roster))
+		return
+	}
+	parts, refusal := co.validate(from, m, roster)
+	if refusal == nil {
+		refusal = co.admission.admit(from, m, parts)
+	}
+	switch {
+	case refusal != nil && !m.Again && c == nil:
+		co.stats.Refused++
+		co.measureRefusal(refusal.Why)
+		co.net.Send(from.peer, *refusal)
+		return
+	case refusal != nil:
+		// Another copy may be committing through another acceptor, so we cannot say that nothing
+		// will happen. We can only see to it that the transaction gets an outcome.
+		co.responder.onAsk(from, protocol.Ask{ID: m.ID, Roster: roster})
+		if c = co.underWay.find(m.ID); c != nil && len(c.parts) == 0 {
+			c.why = refusal.Why
+		}
+		return
+	case co.announcer.tell(from, m.ID, roster):
+		return
+	case c == nil:
+		c = co.underWay.begin(co.ledger.openEpoch(m.ID.Epoch), m.ID)
+	default:
+		co.stats.Resumed++
+	}
+	c.watch(from.peer)
+	c.parts, c.roster, c.bytes, c.retries, c.span = parts, roster, m.PayloadBytes(), m.Retries, m.Span
+	c.stepped, c.again = newStepped(from, m), m.Again
+	services := make([]string, len(parts))
+	for i, p := range parts {
+		services[i] = p.Service
+	}
+	c.SetServices(services)
+	co.admission.enter(c, from)
+	c.deadline = max(c.deadline, co.now+min(co.cfg.VoteDeadline, flow.MinVoteTime))
+	co.noteAge(c, m.Age)
+	if !c.highest.IsZero() || c.epoch.Knows(m.ID.Digest) {
+		co.takeover.probe(c) // the voting is over
+		return
+	}
+	c.AwaitVotes()
+	co.chooseVotePath(c, from)
+	co.collectVotes(c)
+}
+
+// collectVotes asks each participant that has no request outstanding on a live session, and
+// gives up on a vote that will not come in time.
+func (co *collector) collectVotes(c *coordination) {
+	late := co.takeover.votesAreLate(c)
+	for i := range c.parts {
+		p := &c.parts[i]
+		if (c.Prepared()|c.deferred)&(1<<i) != 0 {
+			continue
+		}
+		if late && co.mayPress(c) {
+			co.press(c)
+			return
+		} else if late {
+			co.leader.abort(c, protocol.Why{Cause: protocol.Timeout, Service: p.Service})
+			return
+		}
+		if asked := co.peers.sessions[p.askedOn]; asked != nil && !asked.suspect {
+			continue
+		}
+		m, s := co.calls.prepareFor(c, i)
+		if s == nil {
+			if p.service.awayFor(co.now) >= serviceWait {
+				co.leader.abort(c, protocol.Why{Cause: protocol.Unreachable, Service: p.Service})
+				return
+			}
+		} else if s.peer != p.askedOn {
+			if !p.awaited {
+				co.admission.awaitVote(c, p)
+			}
+			p.askedOn = s.peer
+			c.watch(s.peer)
+			co.net.Send(s.peer, m)
+		}
+	}
+	co.underWay.Set(c, min(c.deadline, co.now+flow.RetryInterval))
+}
+
+func (co *collector) onVote(from *session, m protocol.Vote) {
+	c := co.underWay.find(m.ID)
+	i := -1
+	if c != nil {
+		i = slices.IndexFunc(c.parts, func(p part) bool { return p.Service == m.Service })
+	}
+	// A late vote means that a lock was taken after the outcome went by, so it needs the outcome
+	// again. And a service votes only as itself.
+	if i < 0 || !slices.Contains(c.parts[i].service.sessions, from) {
+		if slices.Contains(from.Services, m.Service) {
+			co.responder.onAsk(from, protocol.Ask{ID: m.ID, Age: m.Age})
+		} else {
+			co.misconduct.Impersonations++
+		}
+		return
+	}
+	co.noteAge(c, m.Age)
+	if m.Prepared {
+		c.NotePrepared(i)
+	}
+	if m.Result != "" && c.stepped != nil {
+		c.stepped.results.Values[i] = m.Result
+	}
+	if m.Cause == protocol.Timeout && c.Phase() == paxos.Voting && !m.Prepared {
+		c.why.Cause = m.Cause // which lowers the service's limit
+	}
+	if p := &c.parts[i]; p.awaited {
+		co.admission.endVote(c, p, m.Prepared)
+	}
+	switch {
+	case c.Phase() != paxos.Voting:
+	case m.Vetoed && !co.even():
+		c.why = protocol.Why{Cause: m.Cause, Service: m.Service, Reason: m.Reason}
+		co.leader.propose(c, protocol.Proposal{Votes: c.Votes(c.why).With(protocol.Aborted)})
+	case !m.Prepared:
+		co.leader.abort(c, protocol.Why{Cause: m.Cause, Service: m.Service, Reason: m.Reason})
+	case c.AllPrepared():
+		co.leader.propose(c, protocol.Proposal{Votes: c.Votes(c.why)})
+	case c.Prepared()|c.deferred == 1<<len(c.parts)-1:
+		c.deferred = 0
+		co.collectVotes(c)
+	}
+}
