@@ -116,5 +116,5 @@ func (c *Client) Amend(ctx context.Context, change ...protocol.Group) []Answer[G
 func (c *Client) learn(groups Groups) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.layout, _ = c.layout.Merge(groups.Layout(), c.profile.GroupSize)
+	c.layout, _ = c.layout.Merge(groups.Layout())
 }

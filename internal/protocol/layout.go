@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A cluster grows by groups, all of one size. Paxos stays inside a group, and an id says which
+// A cluster grows by groups, of any sizes. Paxos stays inside a group, and an id says which
 // group that is, so all that groups share is the list of them. Every fact in it only moves
 // forward, so copies are merged and nothing has to be agreed. An old copy costs time and never an
 // answer: an acceptor speaks only of epochs that it has voted in or has the list of.
@@ -88,6 +88,12 @@ func (l Layout) Group(id GroupID) (Group, bool) {
 	return Group{}, false
 }
 
+// Size is how many members a group has, or 0 if it is not listed.
+func (l Layout) Size(id GroupID) int {
+	g, _ := l.Group(id)
+	return len(g.Hosts)
+}
+
 // Retired reports whether a group is known to have retired.
 func (l Layout) Retired(id GroupID) bool {
 	g, _ := l.Group(id)
@@ -109,18 +115,18 @@ func (l Layout) Successor(id GroupID, stage Stage) GroupID {
 	return id
 }
 
-// Valid reports whether the group could be part of a cluster with groups of the given size.
-func (g Group) Valid(size int) bool {
-	return g.ID < MaxGroups && g.Successor < MaxGroups && len(g.Hosts) == size && g.Stage <= Retired &&
+// Valid reports whether the group could be part of a cluster.
+func (g Group) Valid() bool {
+	return g.ID < MaxGroups && g.Successor < MaxGroups && len(g.Hosts) > 0 && len(g.Hosts) <= MaxMembers && g.Stage <= Retired &&
 		(g.Stage < Retiring && g.Successor == 0 || g.Stage >= Retiring && g.Successor > g.ID)
 }
 
 // Merge returns all that two layouts know between them, and whether l knew less.
-func (l Layout) Merge(other Layout, size int) (_ Layout, changed bool) {
+func (l Layout) Merge(other Layout) (_ Layout, changed bool) {
 	groups := slices.Clone(l.Groups)
 	for _, theirs := range other.Groups {
 		switch i, known := (Layout{groups}).search(theirs.ID); {
-		case !theirs.Valid(size):
+		case !theirs.Valid():
 		case !known:
 			groups, changed = slices.Insert(groups, i, theirs), true
 		default:
@@ -134,7 +140,7 @@ func (l Layout) Merge(other Layout, size int) (_ Layout, changed bool) {
 }
 
 func (g *Group) learn(theirs Group) (changed bool) {
-	if theirs.Token != g.Token {
+	if theirs.Token != g.Token || len(theirs.Hosts) != len(g.Hosts) {
 		// We hold to the first claim on a number. Only one can gather the majorities that make
 		// it active, and then the other gives way.
 		if changed = g.Stage == Joining && theirs.Stage > Joining; changed {

@@ -24,12 +24,12 @@ func TestLayoutsMergeAlikeInAnyOrder(t *testing.T) {
 		}
 		merged := func() (l Layout) {
 			for _, i := range r.Perm(len(changes)) {
-				l, _ = l.Merge(changes[i], 3)
+				l, _ = l.Merge(changes[i])
 			}
 			return l
 		}
 		one, other := merged(), merged()
-		if _, changed := one.Merge(other, 3); changed || !reflect.DeepEqual(one, other) {
+		if _, changed := one.Merge(other); changed || !reflect.DeepEqual(one, other) {
 			t.Fatalf("%v merged into both %v and %v", changes, one, other)
 		}
 	}
@@ -47,7 +47,7 @@ func TestLayoutMerge(t *testing.T) {
 		"nor the group itself":                     {group(1, Active, 0), group(1, Retiring, 1), group(1, Active, 0)},
 		"the successor that has the lists is kept": {group(1, Retired, 2), group(1, Retiring, 3), group(1, Retired, 2)},
 	} {
-		if got, _ := (Layout{[]Group{c.ours}}).Merge(Layout{[]Group{c.theirs}}, 1); !reflect.DeepEqual(got.Groups, []Group{c.want}) {
+		if got, _ := (Layout{[]Group{c.ours}}).Merge(Layout{[]Group{c.theirs}}); !reflect.DeepEqual(got.Groups, []Group{c.want}) {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -769,7 +769,7 @@ func (w *schedule) answeringGroup(tx *trackedTx) int {
 	var layout protocol.Layout
 	for _, a := range w.accs {
 		if a.m != nil {
-			layout, _ = layout.Merge(a.acc().Layout(), w.size)
+			layout, _ = layout.Merge(a.acc().Layout())
 		}
 	}
 	return int(layout.Successor(tx.m.ID.Epoch.Series.Group(), protocol.Retired))
@@ -829,7 +829,7 @@ func (w *schedule) switchOff() {
 			}
 		}
 		if knows > w.size/2 {
-			w.retired, _ = w.retired.Merge(protocol.Layout{Groups: []protocol.Group{said}}, w.size)
+			w.retired, _ = w.retired.Merge(protocol.Layout{Groups: []protocol.Group{said}})
 			for _, a := range w.accs[g*w.size:][:w.size] {
 				w.crash(a)
 				a.gone = true

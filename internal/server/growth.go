@@ -28,8 +28,8 @@ func (s *server) Layout(ctx context.Context) (protocol.Layout, error) {
 // Amend implements [admin.Source].
 func (s *server) Amend(ctx context.Context, change protocol.Layout) (protocol.Layout, error) {
 	for _, g := range change.Groups {
-		if !g.Valid(s.profile.GroupSize) {
-			return protocol.Layout{}, fmt.Errorf("group %d needs %d hosts, and a successor younger than itself if it is retiring", g.ID, s.profile.GroupSize)
+		if !g.Valid() {
+			return protocol.Layout{}, fmt.Errorf("group %d needs hosts, and a successor younger than itself if it is retiring", g.ID)
 		}
 		// What is logged must be readable again.
 		if err := config.CheckGroup(g); err != nil {

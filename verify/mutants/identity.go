@@ -4,7 +4,7 @@ package main
 var identityBugs = []bug{
 	// One name has one store.
 	{"one-acceptor-names-a-store", "A store serves once any acceptor has offered it the name.", []edit{
-		{protocol, "return generation, count > p.Size/2", "return generation, count > 0"},
+		{protocol, "return generation, count > p.SizeOf(g)/2", "return generation, count > 0"},
 	}},
 	{"offer-before-sync", "An acceptor offers a store a name before that is on disk.", []edit{
 		{protocol, "bd.written <= bd.log.synced {", "true {"},

@@ -48,7 +48,7 @@ const (
 
 func (w *world) addGroup() {
 	g := &group{id: protocol.GroupID(len(w.groups))}
-	for i := range w.size {
+	for i := range w.sizeOf(g.id) {
 		a := &acceptor{group: g, member: protocol.Member(i), disk: disk{archive: newMemArchive()}, boots: []protocol.Incarnation{0}}
 		a.process = w.addProcess(a, pki.RoleAcceptor, pki.AcceptorName(uint16(g.id.Acceptor(a.member))), nil)
 		a.reaches, a.promises = map[protocol.SeriesID][]mark{}, newPromises()

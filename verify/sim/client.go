@@ -46,7 +46,7 @@ func (w *world) addClient() {
 
 func (c *client) start() {
 	n := node.New(c.transport())
-	c.machine = coreclient.New(c.w.size, n, func(open []protocol.Epoch) {
+	c.machine = coreclient.New(c.w.largestInProfile(), n, func(open []protocol.Epoch) {
 		c.epochs = open
 		c.caller.SetEpochs(open)
 	})

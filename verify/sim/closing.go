@@ -31,7 +31,7 @@ func (w *world) interruptClosing() fault {
 	mend := w.inflict(w.cut("partition", apart, others), w.between(w.longest/8, w.longest))
 	g.onListAccepted = func(a *acceptor, m protocol.Close2a) {
 		closer := slices.IndexFunc(members, func(a *acceptor) bool {
-			return slices.Contains(a.boots, m.Ballot.Owner) || w.even() && a.member == paxos.Closer(m.Ballot)
+			return slices.Contains(a.boots, m.Ballot.Owner) || a.group.even() && a.member == paxos.Closer(m.Ballot)
 		})
 		if closer < 0 || members[closer] == a || !w.leavesOutVotes(m, absent) && w.chance(0.9) {
 			return

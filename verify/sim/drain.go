@@ -44,7 +44,9 @@ func (w *world) demandDraining() {
 }
 
 // staying is the acceptors that are not to be retired.
-func (w *world) staying() []*acceptor { return w.acceptors[w.retirements*w.size:] }
+func (w *world) staying() []*acceptor {
+	return w.acceptors[slices.Index(w.acceptors, w.groups[w.retirements].members[0]):]
+}
 
 func (w *world) leftOver(epochs []protocol.Epoch, written map[*acceptor]uint64) string {
 	if waits := w.waits(w.now); len(waits) > 0 {

@@ -12,7 +12,7 @@ import (
 // with the same faults. One disk may be silently old, and in a group of six a second is empty at the same time.
 const FirstEvenSeed = 10_000_000_000
 
-func (p *plan) even() bool { return quorum.Even(p.size) }
+func (g *group) even() bool { return quorum.Even(len(g.members)) }
 
 // owedByEvenGroup is P4 for an even group. It takes a majority of disks that have lost nothing since the series opened, and
 // excuses nothing for a service, whether that is away, restored or lying, unless the abort is presumed.

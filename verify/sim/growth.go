@@ -76,7 +76,7 @@ func (w *world) operate() {
 			a.do(func() {
 				must(a.boot.Acceptor.Amend(a.clock(), protocol.Layout{Groups: change}, func(l protocol.Layout) {
 					w.saved[a] = l
-					w.known, _ = w.known.Merge(l, w.size)
+					w.known, _ = w.known.Merge(l)
 				}))
 			})
 		}

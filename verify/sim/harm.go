@@ -23,7 +23,7 @@ func (d disk) clone() disk { return disk{d.fs.clone(), d.archive.clone(), slices
 
 func (w *world) chooseVictims(g *group, first *acceptor) {
 	g.victim, g.fellowVictims = first, nil
-	for len(g.fellowVictims) < (w.size-1)/2-1 {
+	for len(g.fellowVictims) < (len(g.members)-1)/2-1 {
 		if a := pick(w.dice, g.members...); !a.isVictim() {
 			g.fellowVictims = append(g.fellowVictims, a)
 		}
@@ -66,7 +66,7 @@ func (a *acceptor) suffer(harm func(*acceptor)) fault {
 		if a.spared || !a.isVictim() || a.w.restores {
 			return
 		}
-		if a.markBad(); a.w.manyWipes || a.w.even() && a != a.group.victim {
+		if a.markBad(); a.w.manyWipes || a.group.even() && a != a.group.victim {
 			a.wipe()
 		} else {
 			harm(a)

@@ -147,7 +147,7 @@ func (h *hostile) maySubmit(m protocol.Submit) bool {
 func (h *hostile) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message) {
 	switch m := m.(type) {
 	case protocol.Layout:
-		h.layout, _ = h.layout.Merge(m, h.w.size)
+		h.layout, _ = h.layout.Merge(m)
 	case protocol.Decision:
 		if m.Outcome != protocol.Expired {
 			h.w.tell(h.name, h.w.transaction(m.ID), m.Outcome)

@@ -87,8 +87,8 @@ func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID, b protocol.Ballot)
 		x.sound |= 1 << a.member
 	}
 	disks, sound := bits.OnesCount16(x.disks), bits.OnesCount16(x.sound)
-	x.tellable, x.wide = disks >= majority, disks >= quorum.WideSize(w.size)
-	if w.even() {
+	x.tellable, x.wide = disks >= majority, disks >= quorum.WideSize(len(a.group.members))
+	if a.group.even() {
 		return sound >= majority
 	}
 	return b.IsZero() && sound >= majority || x.wide && (!w.manyWipes || sound >= majority)
@@ -181,7 +181,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if marks := a.reaches[r.Series.ID]; len(marks) == 0 || marks[len(marks)-1].reach < r.Series.Reach {
 			a.reaches[r.Series.ID] = append(marks, mark{r.Series.Reach, w.now})
 		}
-		if len(r.Series.Incarnations) > 0 {
+		if len(r.Series.Incarnations) > 0 && r.Series.ID.Group() == a.group.id {
 			w.incarnations[r.Series.ID] = r.Series.Incarnations
 		}
 	case protocol.Phase2a:
@@ -193,7 +193,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 			}
 		}
 		if r.Ballot.IsZero() && outcome == protocol.Aborted {
-			if w.even() {
+			if a.group.even() {
 				w.violate("one value in a ballot", "%s has accepted an abort of %v in ballot 0", a.name, t.ID)
 			}
 			if !t.wasVetoed && !t.exposed {
@@ -209,7 +209,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if t.ballots[key] == nil {
 			t.ballots[key] = &acceptance[protocol.Outcome]{value: outcome}
 		}
-		if t.ballots[key].value != outcome && (!t.exposed || w.even()) {
+		if t.ballots[key].value != outcome && (!t.exposed || a.group.even()) {
 			w.violate("one value in a ballot", "%v has two in ballot %v", t.ID, r.Ballot)
 		}
 		if t.ballots[key].add(a, r.ID.Epoch.Series, r.Ballot) {
@@ -222,7 +222,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		if r.List.Doubtful {
 			c.doubtful = append(c.doubtful, r.List)
 		}
-		key := keyOf(c.ballots, r.Ballot, w.resumes && !w.even(), func(l []protocol.Digest) bool { return slices.Equal(l, r.List.Committed) })
+		key := keyOf(c.ballots, r.Ballot, w.resumes && !a.group.even(), func(l []protocol.Digest) bool { return slices.Equal(l, r.List.Committed) })
 		if c.ballots[key] == nil {
 			c.ballots[key] = &acceptance[[]protocol.Digest]{value: r.List.Committed}
 		}
@@ -265,20 +265,20 @@ func (w *world) noteListed(a *acceptor, s protocol.SeriesID, epochs protocol.Ran
 // has retired may have had a member that never knew of the series, and its successor answers for it.
 func (w *world) onFloors(from protocol.GroupID, m protocol.Floors) {
 	for _, floor := range m.Below {
-		have := 0
-		for _, epochs := range w.listed[floor.Series][:w.size] {
+		have, size := 0, w.sizeOf(floor.Series.Group())
+		for _, epochs := range w.listed[floor.Series][:size] {
 			if epochs.NextGap(0) >= floor.Number {
 				have++
 			}
 		}
-		if floor.Series.Group() == from && have < quorum.WideSize(w.size) {
-			w.violate("a floor follows a wide quorum's lists", "a floor is %v, and the members have had only %v on disk", floor, w.listed[floor.Series][:w.size])
+		if floor.Series.Group() == from && have < quorum.WideSize(size) {
+			w.violate("a floor follows a wide quorum's lists", "a floor is %v, and the members have had only %v on disk", floor, w.listed[floor.Series][:size])
 		}
 	}
 }
 
 func (w *world) noteHolders(t *transaction, outcome protocol.Outcome, sound uint16) {
-	if h := (holders{outcome, sound}); bits.OnesCount16(sound) > w.size/2 && !t.exposed && !slices.Contains(t.holders, h) {
+	if h := (holders{outcome, sound}); bits.OnesCount16(sound) > w.sizeOf(t.ID.Epoch.Series.Group())/2 && !t.exposed && !slices.Contains(t.holders, h) {
 		t.holders = append(t.holders, h)
 		w.checkHolders(t)
 	}
@@ -298,7 +298,7 @@ func (w *world) checkHolders(t *transaction) {
 				kept++
 			}
 		}
-		if kept > w.size/2 {
+		if kept > w.sizeOf(series.Group())/2 {
 			w.violate("P2", "%v is saved as %v, though F+1 sound disks have accepted %v", t.ID, t.saved, h.outcome)
 		}
 	}

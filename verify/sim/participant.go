@@ -31,7 +31,7 @@ func (w *world) addParticipant(s *store) {
 func (p *participant) start() {
 	n := node.New(p.transport())
 	n.IsService = true
-	p.machine = coreparticipant.New(p.w.size, n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
+	p.machine = coreparticipant.New(p.w.largestInProfile(), n, p, func(part protocol.Part, prepared bool) { p.w.onVote(p.store, part, prepared) })
 	p.machine.Services = p.store.services
 	p.machine.OnInDoubt = func(part protocol.Part) { p.w.onInDoubt(p.store, part) }
 	if p.w.steps == 0 {

@@ -50,7 +50,7 @@ func (p *process) unnoticed(m protocol.Message) protocol.Message {
 
 // mayHaveTwoValues reports whether a resumed leader may propose both values in a ballot; see paxos/reuse.go.
 func (w *world) mayHaveTwoValues(b protocol.Ballot, t *transaction) bool {
-	return w.resumes && !w.even() && !b.IsZero() && (paxos.IsOpen(b) || t.wasVetoed || t.exposed)
+	return w.resumes && !w.groups[t.ID.Epoch.Series.Group()].even() && !b.IsZero() && (paxos.IsOpen(b) || t.wasVetoed || t.exposed)
 }
 
 // keyOf is where the acceptances of a value are counted. If its ballot may have several, each has a key of its own.

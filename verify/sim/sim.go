@@ -17,7 +17,8 @@
 // have a second store ask for a name (rivals.go). Those from [FirstEmptyVolumesSeed] on begin
 // as a cluster from the Helm chart does, and in those from [FirstLostWritesSeed] on every disk loses its last
 // writes (lost_writes.go). Before those, from [FirstResumeSeed] on, acceptors are resumed from snapshots (resumes.go).
-// From [FirstEvenSeed] on all of that comes again, in even groups (even.go).
+// From [FirstEvenSeed] on all of that comes again, in even groups (even.go), and from [FirstResizedSeed] on
+// in a cluster that moves to groups of other sizes (resize.go).
 package sim
 
 import (

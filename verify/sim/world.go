@@ -70,7 +70,10 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
-	if w.plan = drawPlan(w.dice); seed >= FirstEvenSeed {
+	if w.plan = drawPlan(w.dice); seed >= FirstResizedSeed {
+		seed -= FirstResizedSeed
+		w.withOtherSizes(w.dice)
+	} else if seed >= FirstEvenSeed {
 		w.size, seed = w.size+1, seed-FirstEvenSeed
 		if w.chance(0.3) {
 			w.size = 6

@@ -82,7 +82,7 @@ func (gs *groups) evict(m *member) {
 }
 
 func (gs *groups) learnLayout(theirs protocol.Layout) (changed bool) {
-	gs.layout, changed = gs.layout.Merge(theirs, gs.cfg.Size)
+	gs.layout, changed = gs.layout.Merge(theirs)
 	if own, ok := gs.layout.Group(gs.cfg.Group); ok {
 		gs.stage, gs.peers.own().Era.Replacements = own.Stage, own.Replacements()
 		given, _ := gs.cfg.Layout.Group(gs.cfg.Group)

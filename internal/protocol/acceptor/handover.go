@@ -97,7 +97,7 @@ func (ho *handover) handOverFindings() bool {
 			saved.Add(to.Member)
 		}
 	}
-	return saved.Count() >= ho.cfg.Size
+	return saved.Count() >= ho.sizeOf(successor)
 }
 
 // unacknowledged counts the lists of a series that the successor has yet to save. It is 0 only once each
@@ -111,7 +111,7 @@ func (ho *handover) unacknowledged(s *series) int {
 			fewest = min(fewest, n)
 		}
 	}
-	if complete >= ho.cfg.Size {
+	if complete >= ho.sizeOf(ho.successor) {
 		return 0
 	}
 	return fewest
@@ -127,11 +127,11 @@ func (ho *handover) offerSeries(s *series) {
 }
 
 func (ho *handover) onHandoverAck(from protocol.Identity, m protocol.HandoverAck) {
-	if ho.stage != protocol.Retiring || ho.acks == nil || from.Group != ho.successor || int(from.Member) >= ho.cfg.Size || ho.ledger.series[m.Series] == nil {
+	if ho.stage != protocol.Retiring || ho.acks == nil || from.Group != ho.successor || int(from.Member) >= ho.sizeOf(ho.successor) || ho.ledger.series[m.Series] == nil {
 		return
 	}
 	if ho.acks[m.Series] == nil {
-		ho.acks[m.Series] = make([]protocol.Ranges, ho.cfg.Size)
+		ho.acks[m.Series] = make([]protocol.Ranges, ho.sizeOf(ho.successor))
 	}
 	theirs := &ho.acks[m.Series][from.Member]
 	*theirs = theirs.Plus(m.Has)
@@ -152,11 +152,16 @@ func (ho *handover) onHandoverDone(from protocol.Member, m protocol.HandoverDone
 	}
 }
 
+// stranger is an incarnation that no disk has had, since those that are drawn are odd.
+const stranger protocol.Incarnation = 2
+
 // onHandoverOffer takes a series in. Its retention starts again here, since uptimes do not compare.
 func (ho *handover) onHandoverOffer(from protocol.Peer, m protocol.HandoverOffer) {
 	if !ho.active() || m.Series.ID.Group() >= ho.cfg.Group || m.Series.Closed.NextGap(0) < m.Series.Reach && !m.Series.Unrecoverable || len(ho.log.unsynced) >= maxUnsynced {
 		return
 	}
+	// Its seats are another group's, and there may be more or fewer than ours. It names none of our disks.
+	m.Series.Incarnations, m.Series.Unconfirmed = slices.Repeat([]protocol.Incarnation{stranger}, ho.cfg.Size), nil
 	s := ho.ledger.merge(m.Series)
 	if s == nil {
 		return

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 // All the acceptors together can abort a transaction that every service still holds. If it is older than a replacement,
@@ -61,14 +62,11 @@ func (ws *witnesses) prune() {
 // olderThanAReplacement reports whether a machine may have been replaced since a series opened.
 // That does not matter in an even group, where the old machine is just a slow member of the series that name its disk.
 func (ws *witnesses) olderThanAReplacement(s protocol.SeriesID) bool {
-	if ws.even() {
-		return false
-	}
 	if ws.inherited(s) { // we do not know that group's founding, which its stamps count from
 		g, _ := ws.layout.Group(s.Group())
-		return g.Replacements() > 0
+		return !quorum.Even(len(g.Hosts)) && g.Replacements() > 0
 	}
-	return ws.peers.own().Era.ReplacedSince(s)
+	return !ws.even() && ws.peers.own().Era.ReplacedSince(s)
 }
 
 // needsOne reports whether a client may be told of an abort only on a service's word. services is nil if they are not known.

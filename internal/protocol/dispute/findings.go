@@ -14,7 +14,7 @@ const Share = 1 << 16
 // Findings is all that one acceptor has found or been told of. Findings only add up, so they travel with no ballot.
 type Findings struct {
 	Self    protocol.AcceptorID
-	Size    int // of a group
+	SizeOf  func(protocol.GroupID) int
 	Revoked func(key string) bool
 
 	all    []Numbered // oldest first
@@ -60,7 +60,7 @@ func (fs *Findings) Has(f protocol.Finding) bool { return slices.Contains(fs.byI
 
 // Lacking lists the members of a group that have not made a finding.
 func (fs *Findings) Lacking(g protocol.GroupID, f protocol.Finding) (members []protocol.AcceptorID) {
-	for i := range protocol.Member(fs.Size) {
+	for i := range protocol.Member(fs.SizeOf(g)) {
 		if f.By = g.Acceptor(i); !fs.Has(f) {
 			members = append(members, f.By)
 		}

@@ -11,7 +11,7 @@ import (
 func TestADisputeThatHasEndedIsNotBroughtBack(t *testing.T) {
 	id := protocol.ID{Digest: protocol.Digest{1}}
 	disputed := protocol.Finding{ID: id, Kind: protocol.AbortDisputed, Service: "port", Key: "key"}
-	fs := dispute.Findings{Size: 3, Revoked: func(string) bool { return false }}
+	fs := dispute.Findings{SizeOf: func(protocol.GroupID) int { return 3 }, Revoked: func(string) bool { return false }}
 	fs.Add(disputed)
 	fs.Add(protocol.Finding{ID: id, Kind: protocol.AbortTold})
 	dropped := func(protocol.Epoch) bool { return true }

@@ -211,7 +211,7 @@ func (p *Participant) report(f pendingReport) {
 	m := protocol.Report{ID: f.part.ID, Service: f.part.Service, State: f.State, Register: f.Register, Roster: f.Roster}
 	series := m.ID.Epoch.Series
 	for _, g := range append(p.Successors(series), series.Group()) { // any of them may be the one that asked
-		for i := range protocol.Member(p.Size) {
+		for i := range protocol.Member(p.SizeOf(g)) {
 			if _, online := slices.BinarySearch(p.Online, g.Acceptor(i)); online && f.askers.Has(i) {
 				p.Send(g.Acceptor(i), m)
 			}

@@ -38,7 +38,7 @@ func (rt *Router) PassOver(r *Route, s protocol.SeriesID) time.Duration {
 			prompt.Add(m.Member())
 		}
 	}
-	if prompt.Count() <= rt.Size/2 {
+	if prompt.Count() <= rt.SizeOf(rt.Answering(s))/2 {
 		return behind
 	}
 	r.Tried = seen &^ prompt
