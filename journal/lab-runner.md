@@ -26,3 +26,9 @@ Drawing and recording were 18% of the clients' profile at 150,000. The largest p
 a second thread for each new goroutine.
 
 **Commits.** The runner is in `f0e4326`. Faults by command, and alias tables, were only argued.
+
+## More endpoints than processes
+
+A machine has room for about a thousand Go processes, and a fleet has several times as many endpoints. With `client_processes` and `own_sockets`, one process
+runs many clients or participants, each with its own credential, socket and sessions. The acceptors cannot tell the difference. The services still share a store and its
+syncs, so such a run measures the acceptors, and understates what the services cost.

@@ -143,9 +143,11 @@ func (h *host) install(context.Context) (err error) {
 	}
 	for _, index := range h.share {
 		node := h.nodes[index]
-		profile, err := h.installProfile(node)
-		if err != nil {
-			return err
+		var profile *config.Profile
+		for _, endpoint := range node.Endpoints(h.scenario.Cluster) {
+			if profile, err = h.installProfile(endpoint); err != nil {
+				return err
+			}
 		}
 		_, err = os.Stat(node.Dir)
 		empty, begun := errors.Is(err, os.ErrNotExist), h.now() >= -scenario.WarmUp

@@ -72,6 +72,11 @@ func TestClientsThatShareProcessesOfferTheWholeLoad(t *testing.T) {
 	}
 }
 
+func TestServicesWithSocketsOfTheirOwnSurviveAKill(t *testing.T) {
+	t.Parallel()
+	mustHold(t, small(t, "2s", `{at = "500ms", for = "100ms", do = "kill", target = ["service:all"]}`, "cluster.own_sockets=true"))
+}
+
 func TestARunRecordsEverything(t *testing.T) {
 	t.Parallel()
 	r, out := mustHold(t, small(t, "1s", ""))

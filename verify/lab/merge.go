@@ -70,6 +70,8 @@ func Merge(ctx context.Context, dir string, bundles []string, opts MergeOptions)
 
 	m.origin.Store(int64(commonOrigin))
 	m.record = history.Run{
+		Machine: history.Machine{Procs: s.Cluster.Procs},
+
 		Name: s.Name, Seed: s.Seed, Scenario: s, Retention: s.Cluster.Retention.Duration, Skew: opts.Skew, Ahead: opts.Ahead,
 		Start: m.at(0), End: m.at(s.Duration.Duration), Drained: m.at(spread.drained()),
 	}

@@ -78,7 +78,7 @@ func (c *child) book(ctx context.Context) (err error) {
 		},
 		Told: b.told,
 	}
-	nodes := c.node.EachClient()
+	nodes := c.node.Endpoints(c.setup.Scenario.Cluster)
 	b.clients = make([]system.Client, len(nodes))
 	errs := make([]error, len(nodes))
 	var dialling sync.WaitGroup

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -61,17 +65,7 @@ func (c *child) serve(ctx context.Context) (err error) {
 	}
 
 	served := make(chan error, 1)
-	go func() {
-		served <- c.system.Serve(ctx, c.node, s.served(), keelwright.Trace{
-			Ready: c.setReady,
-			Vote: func(part keelwright.Part, prepared bool) {
-				c.recorder.Vote(part.Tx, lockOf(part).service, prepared)
-			},
-			Learn: func(part keelwright.Part, outcome keelwright.Outcome) {
-				c.recorder.Learn(part.Tx, lockOf(part).service, history.Outcome(outcome))
-			},
-		})
-	}()
+	go func() { served <- s.serveEndpoints(ctx) }()
 	gaveUp := make(chan struct{})
 	context.AfterFunc(ctx, func() { time.AfterFunc(drainLimit, func() { close(gaveUp) }) })
 	select {
@@ -80,6 +74,46 @@ func (c *child) serve(ctx context.Context) (err error) {
 	case <-gaveUp:
 		return s.Sync(context.Background())
 	}
+}
+
+// serveEndpoints runs a participant for each of the process's sockets.
+func (s *stock) serveEndpoints(ctx context.Context) error {
+	c := s.child
+	endpoints := c.node.Endpoints(c.setup.Scenario.Cluster)
+	var ready atomic.Int64
+	trace := keelwright.Trace{
+		Ready: func() {
+			if ready.Add(1) >= int64(len(endpoints)) {
+				c.setReady()
+			}
+		},
+		Vote: func(part keelwright.Part, prepared bool) {
+			c.recorder.Vote(part.Tx, lockOf(part).service, prepared)
+		},
+		Learn: func(part keelwright.Part, outcome keelwright.Outcome) {
+			c.recorder.Learn(part.Tx, lockOf(part).service, history.Outcome(outcome))
+		},
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, endpoint := range endpoints {
+		store := s.served()
+		if len(endpoints) > 1 {
+			store = oneService{s, endpoint.Name}
+		}
+		group.Go(func() error { return c.system.Serve(ctx, endpoint, store, trace) })
+	}
+	return group.Wait()
+}
+
+// A oneService is the stock as a service with a store of its own would see it.
+type oneService struct {
+	*stock
+	name string
+}
+
+func (o oneService) Held(ctx context.Context) ([]keelwright.Part, error) {
+	held, err := o.stock.Held(ctx)
+	return slices.DeleteFunc(held, func(part keelwright.Part) bool { return part.Service != o.name }), err
 }
 
 // Identity gives every store the same one. A store that is wiped then passes for its own earliest backup, and

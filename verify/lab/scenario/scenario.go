@@ -52,6 +52,10 @@ type Cluster struct {
 
 	// ClientProcesses is how many processes the clients share. 0 gives each its own.
 	ClientProcesses int `toml:"client_processes" json:"client_processes,omitempty"`
+	// OwnSockets gives each service a credential, a socket and sessions of its own, though it shares a process and a store.
+	// It gains no speed, and is off because a real process has one socket. Set it to load the acceptors with more
+	// endpoints than a machine has room for processes. See journal/lab-runner.md.
+	OwnSockets bool `toml:"own_sockets" json:"own_sockets,omitempty"`
 	// Procs is the GOMAXPROCS of services and clients, as a container's CPU limit would set it. 0 leaves Go's default.
 	Procs int `toml:"procs" json:"procs,omitempty"`
 

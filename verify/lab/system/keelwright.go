@@ -48,7 +48,7 @@ func issueProfiles(c scenario.Cluster, nodes []Node, format func(*config.Profile
 	}
 	var holders []Node
 	for _, n := range nodes {
-		holders = append(holders, n.EachClient()...)
+		holders = append(holders, n.Endpoints(c)...)
 	}
 	for _, n := range holders {
 		// Nobody is told of a younger group. Clients and services know only of the first.

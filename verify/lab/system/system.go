@@ -63,14 +63,23 @@ type Node struct {
 // Profile returns the path of the node's configuration, which no disk fault touches.
 func (n Node) Profile() string { return filepath.Join(filepath.Dir(n.Dir), "profiles", n.Name+".toml") }
 
-// EachClient returns the node as each of its clients sees it, with a name and so a credential of its own.
-func (n Node) EachClient() []Node {
-	nodes := []Node{n}
-	for i := 1; i < len(n.Clients); i++ {
-		n.Name = scenario.ClientName(n.Clients[i])
-		nodes = append(nodes, n)
+// Endpoints returns the node as each of its sockets sees it, with a name and so a credential of its own.
+func (n Node) Endpoints(c scenario.Cluster) (endpoints []Node) {
+	switch {
+	case len(n.Clients) > 1:
+		for _, client := range n.Clients {
+			n.Name = scenario.ClientName(client)
+			endpoints = append(endpoints, n)
+		}
+	case len(n.Services) > 1 && c.OwnSockets:
+		for _, service := range n.Services {
+			n.Name, n.Services = scenario.ServiceName(service), []int{service}
+			endpoints = append(endpoints, n)
+		}
+	default:
+		endpoints = []Node{n}
 	}
-	return nodes
+	return endpoints
 }
 
 // For returns the system that a valid scenario asks for, or says why it cannot run it.
