@@ -5,6 +5,7 @@
 //   - sim runs the real core on seeded time, networks and disks.
 //   - lab runs real processes under load and faults, and checks what they recorded.
 //   - baselines is two-phase commit, for the lab to measure Keelwright against.
+//   - versus measures each SQL interface beside a bare driver.
 //   - audit checks the promises again from outside, and shares no code with the lab.
 //   - e2e has the tests that need several modules, or processes of their own.
 //   - mutants plants bugs, to show that the checks can fail.

@@ -146,6 +146,9 @@ func (a Address) Open(database string) (*sql.DB, error) {
 	return sql.Open(a.driver(), a.DSN(database))
 }
 
+// PID returns the process id of a server that is up.
+func (s *Server) PID() int { return s.process.PID() }
+
 // LogPath is where all of the server's lives write their log.
 func (s *Server) LogPath() string { return filepath.Join(s.Dir, "log") }
 
