@@ -77,6 +77,10 @@ func (e *effect) regclass() string { return literal(e.table.sql) + "::regclass" 
 // Root is an expression for the table, or for the one that it is a partition of.
 func (e *effect) Root() string { return rootOf(e.regclass()) }
 
+// Origin is [originOf] the table, and RowsOrigin that of the table or partition which has the row t.
+func (e *effect) Origin() string     { return originOf(e.regclass()) }
+func (e *effect) RowsOrigin() string { return originOf("t.tableoid") }
+
 // Reshaped is a condition that holds if the table has gained an index or a trigger that the effect does not allow for.
 func (e *effect) Reshaped() string {
 	return fmt.Sprintf("NOT %s <@ %s", shapeOf(e.regclass()), literals(e.table.shape))

@@ -200,6 +200,40 @@ func TestNothingIsTakenFromWhatIsNewerThanItsGuard(t *testing.T) {
 	}
 }
 
+func TestAnAbortAddsNothingToStockThatWasLoadedAgain(t *testing.T) {
+	const (
+		plain       = `CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`
+		fleet       = `CREATE TABLE fleet PARTITION OF vessels FOR VALUES IN ('aurora')`
+		partitioned = plain + ` PARTITION BY LIST (name); CREATE TABLE rest PARTITION OF vessels DEFAULT;` + fleet
+		load        = `INSERT INTO vessels VALUES ('aurora', 10) ON CONFLICT DO NOTHING`
+	)
+	for name, c := range map[string]struct{ create, change string }{
+		"control":                  {partitioned, `DROP TABLE rest`},
+		"a new table":              {plain, `DROP TABLE vessels;` + plain},
+		"a new partition":          {partitioned, `DROP TABLE fleet;` + fleet},
+		"a partition that existed": {partitioned, `ALTER TABLE vessels DETACH PARTITION fleet`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(c.create, load)
+			h.serve(func(hold *reserve.Hold, vessel string) { hold.Take(slots, 3, vessel) }, slots)
+			h.ok(h.send(1, "aurora"))
+			h.Do(c.change, load)
+			h.ok(reserve.Migrate(t.Context(), h.DSN, slots), h.send(2, "aurora"), h.abort(2))
+			if name != "control" {
+				h.want(h.abort(1), errFailed, "has been replaced")
+				h.wantNumber(freeOnAurora, 10)
+				h.serve(func(*reserve.Hold, string) {}, slots) // a restart does not forget it
+				h.want(h.abort(1), errFailed, "has been replaced")
+				h.Do(`SET LOCAL keelwright.adjusting = on; DELETE FROM vessels`)
+			}
+			h.ok(h.abort(1))
+			h.Do(load)
+			h.wantNumber(freeOnAurora, 10)
+		})
+	}
+}
+
 func TestACountersGuardOutlivesAChangeOfItsColumn(t *testing.T) {
 	h := newHarbor(t)
 	app, err := h.Conn(t.Context())

@@ -103,8 +103,10 @@ func (h *Hold) add(d declaration, numbers []int64, values []any) {
 		}
 		args = append(args, ',')
 	}
-	for _, n := range numbers {
-		args = append(appendNumber(args, n), ',')
+	for i, n := range numbers {
+		if args = append(appendNumber(args, n), ','); i == 0 && e.Kind == "take" {
+			args = append(appendString(args, e.table.origin), ',')
+		}
 	}
 	if e.Custom != nil {
 		args = strconv.AppendUint(args, uint64(e.signature), 10)
