@@ -76,7 +76,7 @@ A trigger sees the old row and the new, so it cannot tell `free = free + 5` from
 pool's own settings, which it cannot name either. To refuse it, the store would have to refuse every second database transaction that follows code in C or an `EXECUTE`, and must first read what each statement may reach, as it used to.
 The result is what one transaction of that database gives.
 
-**Code that is less than a second old** counts as unseen. A new deferred trigger runs at the vote, as in one transaction. If a setting was put back before that, the store probes the catalog after the prepare, and the try is repeated.
+**Code that is less than a second old** counts as unseen. A new deferred trigger runs at the vote, as in one transaction. If a setting was put back before that, [the try is repeated](search-joined-work.md#code-that-is-under-a-second-old).
 
 **A `nextval` beside an open transaction** changes that one's `lastval`, as in one transaction. The server shows no trace of it.
 

@@ -26,6 +26,8 @@ type code struct {
 	version string
 	read    time.Time // just before that was
 
+	texts map[string]string // all that each name stands for or leads to, with the transactions that wrote it
+
 	deferring    bool // some trigger of the application's can wait for the commit
 	constraining bool // some routine has SET CONSTRAINTS
 	readsBuilt   bool // some code reads a setting whose name it builds
@@ -60,19 +62,19 @@ const (
 			AND (context = 'user' OR name = 'session_replication_role' AND current_setting('is_superuser')::bool), ` + changesMeaning + `
 		FROM pg_catalog.pg_settings`
 
-	// readCode has the name by which a statement reaches each piece of code, its text, and its tree if that uses a setting.
+	// readCode has the name by which a statement reaches each piece of code, its text, its tree if that uses a setting, and who wrote it.
 	// The server would wait for a lock on an expression's tables to print it, so the tree is read as it is stored.
 	// A routine in another language stands as an EXECUTE, unless it is declared to change nothing.
-	readCode = `SELECT lower(name), text, CASE WHEN tree ~ ':funcid (207[78]|3294) ' THEN tree ELSE '' END FROM (
-		SELECT proname, prosrc || CASE WHEN provolatile = 'v' AND lanname NOT IN ('sql', 'plpgsql') THEN E'\n;EXECUTE' ELSE '' END, concat(proargdefaults, prosqlbody)
+	readCode = `SELECT lower(name), text, CASE WHEN tree ~ ':funcid (207[78]|3294) ' THEN tree ELSE '' END, writer::text FROM (
+		SELECT proname, prosrc || CASE WHEN provolatile = 'v' AND lanname NOT IN ('sql', 'plpgsql') THEN E'\n;EXECUTE' ELSE '' END, concat(proargdefaults, prosqlbody), p.xmin
 			FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND proname !~ '^keelwright_'
-		UNION ALL SELECT relname, concat(proname), concat(tree) FROM (
-			SELECT ev_class, 0::oid, concat(ev_qual, ev_action) FROM pg_catalog.pg_rewrite WHERE oid >= 16384
-			UNION ALL SELECT polrelid, 0::oid, concat(polqual, polwithcheck) FROM pg_catalog.pg_policy
-			UNION ALL SELECT adrelid, 0::oid, adbin::text FROM pg_catalog.pg_attrdef
-			UNION ALL SELECT tgrelid, tgfoid, tgqual::text FROM pg_catalog.pg_trigger WHERE NOT tgisinternal AND tgname !~ '^keelwright_'
-		) AS attached (relation, routine, tree) JOIN pg_catalog.pg_class c ON c.oid = relation LEFT JOIN pg_catalog.pg_proc p ON p.oid = routine
-	) AS code (name, text, tree)`
+		UNION ALL SELECT relname, concat(proname), concat(tree), writer FROM (
+			SELECT ev_class, 0::oid, concat(ev_qual, ev_action), xmin FROM pg_catalog.pg_rewrite WHERE oid >= 16384
+			UNION ALL SELECT polrelid, 0::oid, concat(polqual, polwithcheck), xmin FROM pg_catalog.pg_policy
+			UNION ALL SELECT adrelid, 0::oid, adbin::text, xmin FROM pg_catalog.pg_attrdef
+			UNION ALL SELECT tgrelid, tgfoid, tgqual::text, xmin FROM pg_catalog.pg_trigger WHERE NOT tgisinternal AND tgname !~ '^keelwright_'
+		) AS attached (relation, routine, tree, writer) JOIN pg_catalog.pg_class c ON c.oid = relation LEFT JOIN pg_catalog.pg_proc p ON p.oid = routine
+	) AS code (name, text, tree, writer) ORDER BY 1, 4, 2, 3`
 
 	// readLinks has the routines and tables that each name leads to with no text: by a view, a default, a policy, a check, a cascade or a partition.
 	// The name is empty for an operator, a cast or a domain, which any statement may use.
@@ -95,7 +97,7 @@ const (
 	) AS link (from_table, from_routine, to_table, to_routine)
 	LEFT JOIN pg_catalog.pg_class owner ON owner.oid = from_table LEFT JOIN pg_catalog.pg_proc caller ON caller.oid = from_routine
 	LEFT JOIN pg_catalog.pg_class used ON used.oid = to_table LEFT JOIN pg_catalog.pg_proc callee ON callee.oid = to_routine
-	WHERE coalesce(callee.proname, used.relname) !~ '^keelwright_'`
+	WHERE coalesce(callee.proname, used.relname) !~ '^keelwright_' ORDER BY 1, 2`
 )
 
 // A codeReader keeps a recent reading.
@@ -110,16 +112,39 @@ func (s *Store) code(ctx context.Context) (*code, error) {
 	if known != nil && time.Since(known.read) < codeLife/2 {
 		return known, nil
 	}
-	reading := s.codes.reading.DoChan("", func() (any, error) { return s.readCode() })
 	if known != nil && time.Since(known.read) < codeLife {
+		s.beginReading()
 		return known, nil
 	}
-	select {
-	case result := <-reading:
-		return result.Val.(*code), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	return s.codeSince(ctx, time.Now().Add(-codeLife))
+}
+
+// codeSince returns a reading that began after some time. All who wait share it, so a store has at most one under way.
+func (s *Store) codeSince(ctx context.Context, since time.Time) (*code, error) {
+	for {
+		select {
+		case result := <-s.beginReading():
+			if c := result.Val.(*code); result.Err != nil || !c.read.Before(since) {
+				return c, result.Err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
+}
+
+func (s *Store) beginReading() <-chan singleflight.Result {
+	return s.codes.reading.DoChan("", func() (any, error) { return s.readCode() })
+}
+
+// changedFor reports whether any of some statements leads to code that an earlier reading had otherwise, or lacked.
+func (c *code) changedFor(statements []string, earlier *code) bool {
+	if c.version == earlier.version {
+		return false
+	}
+	names := slices.AppendSeq(slices.Collect(maps.Keys(c.texts)), maps.Keys(earlier.texts))
+	changed := slices.DeleteFunc(names, func(name string) bool { return c.texts[name] == earlier.texts[name] })
+	return slices.ContainsFunc(statements, reaches(changed, c.texts))
 }
 
 func (s *Store) readCode() (*code, error) {
@@ -139,7 +164,7 @@ func (s *Store) readCode() (*code, error) {
 	}
 
 	var b pgx.Batch
-	var name, text, tree string
+	var name, text, tree, writer string
 	var isSettable, matters bool
 	var setters, builders, forSession, unread []string
 	texts := map[string]string{}
@@ -151,7 +176,7 @@ func (s *Store) readCode() (*code, error) {
 		}
 		return nil
 	})
-	eachRow(b.Queue(readCode), []any{&name, &text, &tree}, func() error {
+	eachRow(b.Queue(readCode), []any{&name, &text, &tree, &writer}, func() error {
 		text += "\n;" + settingCallsIn(tree)
 		if setsLocally(text) {
 			setters = append(setters, name)
@@ -170,7 +195,7 @@ func (s *Store) readCode() (*code, error) {
 		}
 		c.readsBuilt = c.readsBuilt || readsBuiltName(text, nil)
 		c.constraining = c.constraining || setsConstraints(text)
-		texts[name] += " " + text
+		texts[name] += " " + text + " " + writer
 		return nil
 	})
 	links := map[string][]string{}
@@ -190,6 +215,7 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + strings.Join(targets, " ")
 	}
 	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
+	c.texts = texts
 	s.codes.latest.Store(c)
 	return c, nil
 }

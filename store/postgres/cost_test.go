@@ -48,7 +48,7 @@ func joinTwoStatements(ctx context.Context, via execer, key string) error {
 var ways = []struct {
 	name    string
 	limit   sqltest.Cost
-	probes  int64 // of the catalog's indexes, after the prepare
+	probes  int64 // of the catalog, before the vote; parts that overlap share them
 	payload string
 	run     func(ctx context.Context, db *sql.DB, key string) error
 }{
@@ -69,7 +69,7 @@ var ways = []struct {
 	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 34, RoundTrips: 10, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
-	{name: "joined as two transactions, each with a tenant", probes: 2, limit: sqltest.Cost{Statements: 45, RoundTrips: 15, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
+	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 46, RoundTrips: 16, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
 		for _, statement := range []string{insertCount, updateCount} {
 			tx, err := db.BeginTx(ctx, nil)
 			if err != nil {

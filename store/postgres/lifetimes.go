@@ -1,11 +1,15 @@
 package postgres
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
@@ -20,6 +24,8 @@ var errUnreadCode = errors.New("postgres: earlier statements have made a local s
 
 // lifetimes is what the text of some work has shown.
 type lifetimes struct {
+	statements []string
+
 	local   []string // the settings that it may have made locally
 	session bool     // it has made one for the session, itself or in code that it names
 	unread  bool     // it has run code that cannot be read
@@ -37,18 +43,36 @@ func (l lifetimes) obstacle() error {
 	return nil
 }
 
+// errNewCode is a conflict, since the next try will know of the code.
+var errNewCode = fmt.Errorf("%w: the transaction has used a routine, a view or a trigger that was changed just now, and may have lost a setting", keelwright.ErrConflict)
+
+// checkCode is for work that may have had a setting put back, on the word of a reading that is older than its statements.
+func (w *work) checkCode(ctx context.Context) error {
+	now, err := w.store.codeSince(ctx, time.Now())
+	if err == nil && now.changedFor(w.shown.statements, w.code) {
+		return errNewCode
+	}
+	return err
+}
+
 // buildsSQL takes the body of a routine. The functions are those of the server's own that run a query which they are given.
-var buildsSQL = regexp.MustCompile(`(?i)\b(execute|query_to_xml\w*|ts_stat|ts_rewrite)\b`).MatchString
+// A routine that the work itself makes is in no reading, since that has another session.
+var buildsSQL = regexp.MustCompile(`(?i)\b(execute|query_to_xml\w*|ts_stat|ts_rewrite|(create|replace)\s+(function|procedure))\b`).MatchString
 
 // runsUnread reports whether a statement may run code that cannot be read. Its strings are data, unless it has a DO.
 func (c *code) runsUnread(sql string) bool {
 	if c.reachesUnread(sql) {
 		return true
 	}
-	if !sqlwork.Mentions(sql, "execute", "language", "query_to_xml", "ts_stat", "ts_rewrite") {
+	if !sqlwork.Mentions(sql, "execute", "language", "query_to_xml", "ts_stat", "ts_rewrite", "create", "alter") {
 		return false
 	}
-	if slices.ContainsFunc(sqlwork.Postgres.Beginnings(sql), func(t sqlwork.Tokens) bool { return t.At(0) == "do" }) {
+	begins := func(verbs ...string) bool {
+		return slices.ContainsFunc(sqlwork.Postgres.Beginnings(sql), func(t sqlwork.Tokens) bool { return slices.Contains(verbs, t.At(0)) })
+	}
+	if begins("create", "alter") {
+		return true
+	} else if begins("do") {
 		return buildsSQL(sql) || sqlwork.Mentions(sql, "language") && !sqlwork.Mentions(sql, "plpgsql")
 	}
 	return slices.ContainsFunc(sqlwork.Postgres.Scan(sql), func(token string) bool { return !strings.HasPrefix(token, "'") && buildsSQL(token) })

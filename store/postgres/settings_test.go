@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -199,8 +198,55 @@ func TestASessionSettingIsNotMistakenForALocalOne(t *testing.T) {
 
 	// No word names an operator, so this one counts for every statement.
 	outside.Do(`CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = chore)`)
-	time.Sleep(time.Second) // the store's reading of the code may be that old
 	wantObeyedOrRefused(`SELECT ### '%s'`, ``)
+}
+
+// The code changes after the work has begun, and so after the reading that it goes by.
+func TestASessionSettingOfNewCodeIsNotLost(t *testing.T) {
+	const (
+		define   = `CREATE OR REPLACE FUNCTION %s(v text) RETURNS text LANGUAGE sql AS $$ SELECT %s $$`
+		sets     = `set_config('app.n', v, false)`
+		write    = `INSERT INTO counts VALUES ('k', concat('0', current_setting('app.n', true))::int)`
+		harmless = `v`
+	)
+	outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
+	outside.Do(`CREATE FUNCTION briefly(v text) RETURNS text RETURN set_config('app.n', v, true)`, `CREATE TABLE visits (v text)`,
+		fmt.Sprintf(define, "old", sets), fmt.Sprintf(define, "replaced", harmless), fmt.Sprintf(define, "restored", harmless))
+	db, client := serve(t, cluster, outside.DSN), cluster.Client()
+	run := func(before, after string, statements ...string) (tries int, err error) {
+		outside.Do(`DELETE FROM counts`)
+		_, err = client.Run(t.Context(), func(ctx context.Context) error {
+			err := exec(ctx, db, `SELECT 1`)
+			if tries++; tries == 1 {
+				outside.Do(before)
+				defer outside.Do(after)
+			}
+			for i := 0; i < len(statements) && err == nil; i++ {
+				err = exec(ctx, db, statements[i])
+			}
+			return err
+		}, keelwright.ReadYourWrites())
+		return tries, err
+	}
+	for _, c := range []struct{ before, set, after string }{
+		{fmt.Sprintf(define, "fresh", sets), `SELECT fresh('%s')`, `SELECT`},
+		{fmt.Sprintf(define, "replaced", sets), `SELECT replaced('%s')`, `SELECT`},
+		{fmt.Sprintf(define, "restored", sets), `SELECT restored('%s')`, fmt.Sprintf(define, "restored", harmless)},
+		{`ALTER TABLE visits ADD CHECK (old(v) = v)`, `INSERT INTO visits VALUES ('%s')`, `SELECT`},
+		{`SELECT`, fmt.Sprintf(define, "own", sets) + `; SELECT own('%s')`, `SELECT`},
+	} {
+		tries, err := run(c.before, c.after, fmt.Sprintf(c.set, "7"), write, fmt.Sprintf(c.set, ""))
+		if c.after != `SELECT` && tries > 1 { // the routine that this try ran is harmless
+			sqltest.Check(t, err)
+		} else if n := outside.Number(`SELECT count(*) FROM counts`); n != 0 || err == nil || !strings.Contains(err.Error(), "spell") {
+			t.Errorf("after %s, Run = %v, and %d rows were written without their setting", c.set, err, n)
+		}
+	}
+
+	// The control does not use what has changed.
+	if tries, err := run(fmt.Sprintf(define, "unused", sets), `SELECT`, `SELECT briefly('7')`, write); tries != 1 || err != nil {
+		t.Errorf("beside a migration, Run = %v after %d tries", err, tries)
+	}
 }
 
 // The SQL that makes the setting is in a table, where only the server sees it. It runs in the transaction, or before it.
