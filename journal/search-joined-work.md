@@ -34,15 +34,35 @@ The price is a refusal where `SET LOCAL`, an audit trigger that builds its SQL, 
 A partition that is made after the guard inherits no trigger for `TRUNCATE`, and a table that is made again has none at all. Now each take checks, in its own statement, that the tables of its rows have that trigger, and fails
 if not. `Migrate` and `Open` add it wherever it is missing. So nothing is ever held where a `TRUNCATE` is unguarded (`TestNothingIsTakenFromWhatIsNewerThanItsGuard`).
 
-A `DROP` while a part is held is a limit:
+A `DROP` while a part is held was first called a limit, since no store could put it right. Say that 3 of 10 are held, and the new row has 10. It may be a fresh count, to which an abort must add nothing.
+It may be a copy of the 7 and a delivery of 3, to which it must add 3. But that is an argument for stopping, and the store went on and added.
 
-- The server cannot be made to refuse it. Only a superuser may make an event trigger. A view or a foreign key that depends on the table goes with `CASCADE`. A lock that lasts until the outcome is what reservations exist to avoid.
-- The store could notice the new table, but could not put it right. Say that 3 of 10 are held, and the new row has 10. It may be a fresh count, to which an abort must add nothing. It may be a copy of the 7 and a delivery of 3, to which
-  it must add 3. The database is the same in both cases, and the outcome is already due. A commit is no better off, since in the first case its 3 are on sale again.
+| option | verdict |
+| --- | --- |
+| Have the server refuse the `DROP` | Only a superuser may make an event trigger. A view that depends on the table goes with `CASCADE`, misses `DETACH` and `RENAME`, and is in the way of every old partition's removal. |
+| Know a table by its guard | `pg_restore --clean` of one table brings the guard back with it. |
+| List the tables that have been guarded | The rows of a dropped partition can be loaded into the default one, which is in the list. |
+| **Save the OID of its row's table with each take** | Chosen. An abort that finds the row in another table adds nothing, and says how to go on. |
 
-At least it is loud, since every take from the new table fails until `Migrate`.
+The replica supplies the OID that it saw at `Open`, so the server looks for another only if the table has partitions or has been replaced. Beside it is the OID of the store's log, so that a logical restore of the whole schema stops nothing.
+Both sit between the amount and the minimum, which `28b0bb78` reads from the two ends, so either release finishes the other's parts. A commit writes nothing to the counter, and is not stopped.
+`TestAnAbortAddsNothingToStockThatWasLoadedAgain` has the cases.
 
-A second reading did not accept this as a limit: the store could see that the table is another, and stop. Nor is code under a second old one, since the code's version could be compared at some cost. Both are known issues.
+## Code that is under a second old
+
+The store put a setting back on the word of a reading of the catalog that could be a second old. Only that can give a result which one plain transaction would not, so only such work needs a check.
+
+| option | verdict |
+| --- | --- |
+| Compare the code's version in the work's own session | A scan for each part, and the held part would keep its locks on the catalog. |
+| Look up only the names that the statements lead to | Not built. It is two probes for each word of each routine, for each part. |
+| Count the session's reads of the catalog | The session may have read the new code for an earlier part. |
+| Try again whenever the version has moved | Every migration, in any schema, would cost retries. |
+| **Wait for a new reading before the vote, and try again if a statement leads to code that differs** | Chosen. It replaces the probe for a new deferred trigger. |
+
+A lone part with `SET LOCAL` and two database transactions now takes 16 round trips in place of 15, and the new one scans the catalog. Parts that overlap share it, so a replica never has more than one under way.
+Other work pays nothing. `TestASessionSettingOfNewCodeIsNotLost` has the cases, among them a routine that is replaced and restored, and one that the work makes itself.
+A routine that is made, run and dropped between two readings is in neither. A call takes no lock on it, so no reading, however late, could find it.
 
 ## A routine's name with other accents
 
@@ -70,6 +90,7 @@ is now refused wherever a built name is read. A larger one promises no session, 
 
 ## What was left
 
-- A context from `Outside` that is kept and used by mistake inside `Run` commits by itself. So does a request's, if `Run` was given one that is not derived from it. To refuse them for the length of `Run` would
-  fail other goroutines that share the context, and only now and then. Go has no other sign of which goroutine is in the function.
+- A context from `Outside` that is kept and used by mistake inside `Run` commits by itself. So did a request's, if `Run` was given `context.Background()`. Now a process that has a server with the middleware refuses such a `Run`, whatever its traffic,
+  and `Outside` of a request's context still tells `Run` of that request (`TestARequestsContextCommitsNothingInsideRunWhateverRunWasGiven`). The clients of `keelwrighttest` are exempt, since they stand for another process.
+  What remains is a program that says `Run` is for no request, or for another. Its stray statement is then the same, to the driver, as that request's own beside a background `Run`, which must commit. Reading the stack would miss any goroutine that the function starts.
 - `UPDATE t SET local = 1`, or those two words in a literal, passes for a setting whose name is built, and a later database transaction is refused. That is loud, and happens every time.

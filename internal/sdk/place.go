@@ -16,7 +16,8 @@ type place struct {
 	mayRead bool // there, in a read-only database transaction
 
 	// runs is set in an ordinary request. It counts the functions of Run that the request is executing.
-	runs *atomic.Int32
+	runs    *atomic.Int32
+	outside bool // it has been marked so since, and those do not concern it
 }
 
 type placeKey struct{}
@@ -28,8 +29,15 @@ func placeOf(ctx context.Context) (p place, ok bool) {
 
 // MarkOutside marks a context whose work is meant to commit by itself.
 func MarkOutside(ctx context.Context) context.Context {
-	return context.WithValue(ctx, placeKey{}, place{})
+	p, _ := placeOf(ctx)
+	return context.WithValue(ctx, placeKey{}, place{runs: p.runs, outside: true})
 }
+
+// servesRequests is the process's, since any of its code may have a request's context at hand.
+var servesRequests atomic.Bool
+
+// ExpectRequests is called as a server is set up, so that what [CheckRun] refuses does not depend on its traffic.
+func ExpectRequests() { servesRequests.Store(true) }
 
 // MarkRequest marks the context of a request that carries no transaction, unless it belongs to one already.
 func MarkRequest(ctx context.Context) context.Context {
@@ -47,6 +55,25 @@ func MarkUnjoined(ctx context.Context, refuse func() error) context.Context {
 func markPrepare(ctx context.Context) context.Context {
 	return context.WithValue(ctx, placeKey{}, place{refuse: func() error { return errInPrepare }, mayRead: true})
 }
+
+// CheckRun returns an error if Run may have been called by a request that [EnterRun] would not find.
+func CheckRun(ctx context.Context) error {
+	if _, ok := placeOf(ctx); !ok && servesRequests.Load() {
+		return errRunHasNoPlace
+	}
+	return nil
+}
+
+type testClientKey struct{}
+
+// MarkTestClient marks the context that dials a test's own client. That stands for a caller in another process than
+// the test's servers, and so needs no [CheckRun].
+func MarkTestClient(ctx context.Context) context.Context {
+	return context.WithValue(ctx, testClientKey{}, true)
+}
+
+// IsTestClient reports whether a context has that mark.
+func IsTestClient(ctx context.Context) bool { return ctx.Value(testClientKey{}) != nil }
 
 // EnterRun notes that the function of Run is executing. Until leave is called, the context of the request
 // that called Run is refused, since the function could use that by mistake for its own.
@@ -78,7 +105,7 @@ func CheckOutside(ctx context.Context) error {
 	switch p, ok := placeOf(ctx); {
 	case !ok:
 		return errNoPlace
-	case p.runs != nil && p.runs.Load() > 0:
+	case !p.outside && p.runs != nil && p.runs.Load() > 0:
 		return errBesideRun
 	}
 	return Unjoined(ctx)
@@ -90,6 +117,9 @@ var (
 	errNoPlace = fmt.Errorf("%w: nothing was done, since this context does not say whether it is in a Keelwright transaction: "+
 		"pass the context of Run, of kwhttp.Join, or of a request to a server that has kwhttp.Install or kwgrpc.ServerOptions; "+
 		"for work that should commit by itself, pass keelwright.Outside(ctx)", ErrInvalid)
+
+	errRunHasNoPlace = fmt.Errorf("%w: nothing was done, since this process serves requests, and the context of Run does not say whether it is for one: "+
+		"in a handler, pass the request's context, by context.WithoutCancel if need be; in background work, pass keelwright.Outside(ctx)", ErrInvalid)
 
 	errBesideRun = fmt.Errorf("%w: nothing was done, since this is the context of a request that is in the middle of Run: "+
 		"pass the context that Run gives its function, or keelwright.Outside(ctx) for work that should commit by itself", ErrInvalid)

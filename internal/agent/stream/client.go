@@ -69,7 +69,7 @@ func (c *connection) carryOut(ctx context.Context, r *Request) *Message {
 	case "exec":
 		return resultOf(c.Client.Exec(ctx, ops, opts...))
 	}
-	return resultOf(c.Client.Run(ctx, func(ctx context.Context) error { return c.try(ctx, r) }, opts...))
+	return resultOf(c.Client.Run(keelwright.Outside(ctx), func(ctx context.Context) error { return c.try(ctx, r) }, opts...))
 }
 
 func resultOf(r keelwright.Result, err error) *Message {

@@ -113,7 +113,7 @@ func (s goService) submit(ctx context.Context, o order) (keelwright.Result, erro
 	case "exec":
 		return s.client.Exec(ctx, ops, opts...)
 	}
-	return s.client.Run(ctx, func(ctx context.Context) error {
+	return s.client.Run(keelwright.Outside(ctx), func(ctx context.Context) error {
 		output, err := s.interpret(ctx, o.Script)
 		return cmp.Or(err, keelwright.SetResult(ctx, "output", []byte(output)))
 	}, opts...)

@@ -331,3 +331,26 @@ func TestWhatAStoresHandlerDoesWithItsContextAbortsWithTheTransaction(t *testing
 		w.want(billing, "")
 	})
 }
+
+// The handler detaches Run from its request, and then writes with the request's context by mistake.
+func TestARequestsContextCommitsNothingInsideRunWhateverRunWasGiven(t *testing.T) {
+	forEachProtocol(t, func(w *world) {
+		own := must(keelwright.Dial(w.Context(), w.cluster.ClientProfile("kiosk", "desk")))
+		defer own.Close()
+		desk := w.start("desk", 1, func(request context.Context, db *sql.DB, how string) error {
+			given := map[string]context.Context{"bare": context.Background(), "outside": keelwright.Outside(request), "detached": context.WithoutCancel(request)}[how]
+			_, err := own.Run(given, func(context.Context) error {
+				return errors.Join(record(request, db, how), record(keelwright.Outside(request), db, "meant"), errChangedMind)
+			})
+			if !errors.Is(err, keelwright.ErrInvalid) {
+				w.Errorf("with a context that is %s, Run = %v", how, err)
+			}
+			return nil
+		})
+		for _, how := range []string{"bare", "outside", "detached"} {
+			check(desk.call(outside, how))
+		}
+		must(own.Run(outside, func(ctx context.Context) error { return record(ctx, desk.db, "background") }, keelwright.ReadYourWrites()))
+		w.want(desk, ":meant :meant kiosk:background")
+	})
+}

@@ -98,7 +98,7 @@ func (p *peer) obey(ctx context.Context, o script.Order) (script.Answer, error) 
 	case "exec":
 		result, err = p.client.Exec(ctx, ops, opts...)
 	default:
-		result, err = p.client.Run(ctx, func(ctx context.Context) error {
+		result, err = p.client.Run(keelwright.Outside(ctx), func(ctx context.Context) error {
 			output, err := script.Run(ctx, environment{db: p.db}, []byte(o.Script))
 			return cmp.Or(err, keelwright.SetResult(ctx, script.OutputName, output))
 		}, opts...)
