@@ -113,3 +113,48 @@ func TestACommitThatOnlyOneReplicaRemembersOutlastsEveryDisksLastWrites(t *testi
 		r.requireOneOutcome()
 	})
 }
+
+func TestWorkAvoidsASlowReplicaUntilItRecoversOrIsTheOnlyOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(3)
+	replica := w.add("replica", w.process("port").who)
+	replica.store = &store{owner: replica}
+	w.start(replica)
+	w.run(time.Second)
+
+	booked := 0
+	shareOfReplica := func(bookings int, delay time.Duration) float64 {
+		got := 0
+		for range bookings / 10 {
+			w.holds = []filter{{to: []string{"replica"}, kinds: []string{"Prepare"}}}
+			for range 10 {
+				booked++
+				m := protocol.Submit{Nonce: protocol.Nonce{byte(booked), byte(booked >> 8)}, Ops: []protocol.Op{{Service: "port"}, {Service: "vessel"}}}
+				m.ID = protocol.Mint(w.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+				w.call(m)
+			}
+			w.run(delay)
+			got += len(w.held)
+			w.queue, w.held, w.holds = w.held, nil, nil
+			w.run(time.Millisecond)
+		}
+		return float64(got) / float64(bookings)
+	}
+	const slow = 50 * time.Millisecond
+	if share := shareOfReplica(200, 2*time.Millisecond); share < 0.35 { // the control
+		t.Fatalf("a quick replica got %.2f of the work", share)
+	}
+	shareOfReplica(100, slow)
+	if share := shareOfReplica(200, slow); share > 0.01 {
+		t.Errorf("a slow replica still got %.2f of the work", share)
+	}
+	shareOfReplica(5000, 0)
+	if share := shareOfReplica(200, 2*time.Millisecond); share < 0.35 {
+		t.Errorf("once it had recovered, it got %.2f of the work", share)
+	}
+	shareOfReplica(300, slow)
+	w.crash(w.process("port"))
+	if share := shareOfReplica(20, slow); share < 1 {
+		t.Errorf("as the only replica, it got %.2f of the work", share)
+	}
+}

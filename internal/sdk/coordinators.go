@@ -147,19 +147,9 @@ func (r *WaitStats) end(began time.Time, committed bool) {
 	}
 }
 
-// observe notes a wait. The estimate falls quickly and rises slowly, so it follows the quickest
-// commits, which neither a lost packet nor a slow service delayed. A lost update does no harm.
+// observe notes a wait. A lost update does no harm.
 func (r *WaitStats) observe(wait time.Duration) {
-	usual := time.Duration(r.usual.Load())
-	switch {
-	case usual == 0:
-		usual = wait
-	case wait < usual:
-		usual -= (usual - wait) / 2
-	default:
-		usual += min(wait-usual, usual) / 16
-	}
-	r.usual.Store(int64(usual))
+	r.usual.Store(int64(flow.FollowQuickest(time.Duration(r.usual.Load()), wait)))
 }
 
 // pick chooses the coordinator of a new transaction: the best member of two groups drawn at random

@@ -140,6 +140,9 @@ func (co *collector) onVote(from *session, m protocol.Vote) {
 	}
 	if p := &c.parts[i]; p.awaited {
 		co.admission.endVote(c, p, m.Prepared)
+		if m.Prepared {
+			p.service.noteVoteTime(from, co.now-p.askedAt)
+		}
 	}
 	switch {
 	case c.Phase() != paxos.Voting:
