@@ -20,6 +20,11 @@ import (
 //
 // For a credential that has less than an equal share of a limit, what others have beyond their shares does not
 // count. So one that floods makes only itself wait, and its excess goes to the others as its leases end.
+//
+// A wait helps with a burst. Under overload it only makes every transaction keep its caller's thread, and its connections at other
+// services, for that much longer, so that those pools fill too. So once a call has waited in vain, those of its credential hardly wait for a while.
+// New transactions are then turned away by their priority, which is the same at every service. If each service turned away
+// different ones, most of the work that was let in would be for transactions that abort.
 type Headroom struct {
 	size    int
 	maxWait time.Duration // of a call that is not the first
@@ -33,12 +38,28 @@ type Headroom struct {
 type account struct {
 	open, waiting int
 	first, later  chan struct{} // each kind of call goes through one at a time, in order
+
+	overloaded time.Time     // until when its calls wait only briefly
+	spell      time.Duration // for how long that was last so
+	wanted     float64       // the share of first calls that are let try meanwhile
+	turnAway   chan struct{} // closed when such a spell begins, for those that are waiting
 }
 
 const (
 	// headroomWait is how long a first call waits. It comes out of the work's lease.
 	headroomWait = 500 * time.Millisecond
 	headroomPoll = time.Millisecond
+
+	// briefWait is how long any call waits under overload.
+	briefWait = 20 * time.Millisecond
+
+	// Refusals do not prolong a spell of overload, or callers who ask again at once would never let it end.
+	// But one that soon follows another is twice as long.
+	minSpell, maxSpell = time.Second, 8 * time.Second
+
+	// The wanted share falls by wantedStep for each call that finds no room. It rises by as much for each that finds
+	// plenty, and by a tenth of that for any other, so it settles where about one call in ten finds none.
+	wantedStep, leastWanted = 0.05, 0.01
 )
 
 // NewHeadroom returns the headroom of a pool of the given size.
@@ -55,27 +76,72 @@ func (h *Headroom) Await(ctx context.Context, info keelwright.WorkInfo) (taken, 
 	if info.First {
 		turn, maxWait = a.first, headroomWait
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
-	defer cancel()
-	select {
-	case turn <- struct{}{}:
-	case <-ctx.Done():
+	maxWait, turnAway := h.patience(a, info, maxWait)
+	if maxWait == 0 {
 		return nil, nil, false
 	}
-	taken = func() { <-turn }
-	for !h.admit(a, info.First) {
-		select {
-		case <-time.After(headroomPoll):
-		case <-ctx.Done():
-			taken()
-			return nil, nil, false
+	timeout := time.NewTimer(maxWait)
+	defer timeout.Stop()
+	taken = func() {}
+	var poll <-chan time.Time
+	for line := turn; line != nil || !h.admit(a, info.First); {
+		if line == nil {
+			poll = time.After(headroomPoll)
 		}
+		select {
+		case line <- struct{}{}:
+			line, taken = nil, func() { <-turn }
+			continue
+		case <-poll:
+			continue
+		case <-timeout.C:
+			h.noteNoRoom(a, turnAway != nil)
+		case <-turnAway:
+		case <-ctx.Done():
+		}
+		taken()
+		return nil, nil, false
 	}
 	if !info.First { // it is counted already, whereas a first call's limit is on connections
 		taken()
 		taken = func() {}
 	}
 	return taken, sync.OnceFunc(func() { h.change(info.Client, -1, 0) }), true
+}
+
+// patience returns how long a call may wait, or 0 if it is turned away. With the usual time comes a channel that ends the wait early.
+func (h *Headroom) patience(a *account, info keelwright.WorkInfo, usual time.Duration) (time.Duration, <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	const firstRetry = 1 << 56 // the priorities of first tries are random, and below this
+	switch {
+	case !time.Now().Before(a.overloaded):
+		return usual, a.turnAway
+	case !info.First:
+	case h.fits(a, h.inUse(), max(h.size/4, 1)):
+		a.wanted = min(a.wanted*(1+wantedStep), 1)
+	case float64(info.Priority)/firstRetry < 1-a.wanted:
+		return 0, nil
+	default:
+		a.wanted = min(a.wanted*(1+wantedStep/10), 1)
+	}
+	return briefWait, nil
+}
+
+func (h *Headroom) noteNoRoom(a *account, waitedLong bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch since := time.Since(a.overloaded); {
+	case since < 0 || !waitedLong:
+		a.wanted = max(a.wanted*(1-wantedStep), leastWanted)
+		return
+	case since < 2*minSpell:
+		a.spell = min(2*a.spell, maxSpell)
+	default:
+		a.spell, a.wanted = minSpell, 1
+	}
+	close(a.turnAway)
+	a.overloaded, a.turnAway = time.Now().Add(a.spell), make(chan struct{})
 }
 
 // admit counts new work as open, if it fits.
@@ -104,7 +170,7 @@ func (h *Headroom) change(client string, open, waiting int) *account {
 	defer h.mu.Unlock()
 	a := h.accounts[client]
 	if a == nil {
-		a = &account{first: make(chan struct{}, 1), later: make(chan struct{}, 1)}
+		a = &account{first: make(chan struct{}, 1), later: make(chan struct{}, 1), turnAway: make(chan struct{})}
 		h.accounts[client] = a
 	}
 	h.open += open

@@ -2,6 +2,7 @@ package sqlwork
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -101,5 +102,82 @@ func TestAFloodShutsOutNobodyWhenCredentialsOutnumberConnections(t *testing.T) {
 			})
 		}
 		desks.Wait()
+	})
+}
+
+// Whole transactions come at three times the rate that two pools can hold, and each needs both.
+func TestUnderOverloadTheExcessIsRefusedAtOnceAndByEveryService(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hold, best = 80 * time.Millisecond, 100 // a second, on the eight connections that first calls may have
+		random := rand.New(rand.NewPCG(1, 2))
+		var inUse [2]atomic.Int64
+		var pools [2]*Headroom
+		for i := range pools {
+			pools[i] = NewHeadroom(16, headroomWait, func() int { return int(inUse[i].Load()) })
+		}
+		var slow atomic.Int64
+		part := func(i int, priority uint64, hold time.Duration) bool {
+			began := time.Now()
+			taken, leave, ok := pools[i].Await(t.Context(), keelwright.WorkInfo{First: true, Priority: priority})
+			if time.Since(began) > briefWait {
+				slow.Add(1)
+			}
+			if ok {
+				inUse[i].Add(1)
+				taken()
+				time.Sleep(hold)
+				inUse[i].Add(-1)
+				leave()
+			}
+			return ok
+		}
+		var running sync.WaitGroup
+		offer := func(rate, seconds int) *atomic.Int64 {
+			committed := new(atomic.Int64)
+			for range rate * seconds {
+				time.Sleep(time.Second / time.Duration(rate))
+				priority, skew := random.Uint64()>>8, time.Duration(random.Int64N(int64(hold)))-hold/2
+				running.Go(func() {
+					other := make(chan bool, 1)
+					go func() { other <- part(1, priority, hold-skew) }()
+					if ok := part(0, priority, hold+skew); <-other && ok {
+						committed.Add(1)
+					}
+				})
+			}
+			return committed
+		}
+		overloaded := offer(3*best, 30)
+		offer(best/2, 1)
+		afterwards := offer(best/2, 4)
+		running.Wait()
+		if got, parts := overloaded.Load()/30, int64(2*3*best*30); got < best*2/3 || slow.Load() > parts/5 {
+			t.Errorf("under overload %d a second committed, and %d of %d parts were kept waiting", got, slow.Load(), parts)
+		}
+		if got := afterwards.Load(); got != 4*best/2 {
+			t.Errorf("from a second after the overload, %d of %d committed", got, 4*best/2)
+		}
+	})
+}
+
+func TestCallersWhoAskAgainAtOnceDoNotProlongAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := NewHeadroom(4, headroomWait, nil)
+		var callers sync.WaitGroup
+		began := time.Now()
+		for range 30 {
+			callers.Go(func() {
+				for time.Since(began) < 5*time.Second {
+					if _, leave, ok := h.Await(t.Context(), keelwright.WorkInfo{}); ok {
+						time.Sleep(max(10*time.Millisecond, time.Second-time.Since(began))) // the database stalls for the first second
+						leave()
+					} else if after := time.Since(began); after > 2*time.Second {
+						t.Errorf("a call was turned away after %v", after)
+						return
+					}
+				}
+			})
+		}
+		callers.Wait()
 	})
 }
