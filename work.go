@@ -28,6 +28,10 @@ type WorkInfo struct {
 	// Joined says that the call came through [Service.Join], and so may have reached any replica. A store that
 	// replicas share must then answer [ErrElsewhere] where it applies, or a ticket could be used once at each.
 	Joined bool
+
+	// OnlyReadsClaims says that the work looks up a key or a result, and is then discarded. It runs no handler. A try with a
+	// key that is turned away needs such a lookup to learn that it has failed, so it should not wait for the same room.
+	OnlyReadsClaims bool
 }
 
 // A WorkStore is a [Store] that can do work before the transaction has an id. Steps, joined calls,

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
@@ -37,6 +38,7 @@ type hosted struct {
 	db      *sql.DB
 	handler *atomic.Pointer[handler]
 	handled *atomic.Int32
+	pool    *pgxpool.Pool // the application's
 	library *reference.Library
 }
 
@@ -76,9 +78,9 @@ func hostedOn(t *testing.T, server *localdb.Server, servers io.Closer) *hosted {
 	must(h.db.Exec(`CREATE TABLE keys (k text PRIMARY KEY)`))
 	h.config = Config{Client: h.cluster.ClientProfile("desk"), Service: h.cluster.ServiceProfile("yard"),
 		Socket: filepath.Join(dir, "agent"), Postgres: h.between.DSN(""), Connections: 8}
-	pool := must(reference.NewPool(t.Context(), h.config.Postgres))
-	t.Cleanup(func() { go pool.Close() }) // it waits for connections that a test has left hanging
-	h.library = reference.Open(t.Context(), h.config.Socket, pool, func(s *reference.Scope, _ []byte) ([]byte, error) {
+	h.pool = must(reference.NewPool(t.Context(), h.config.Postgres))
+	t.Cleanup(func() { go h.pool.Close() }) // it waits for connections that a test has left hanging
+	h.library = reference.Open(t.Context(), h.config.Socket, h.pool, func(s *reference.Scope, _ []byte) ([]byte, error) {
 		defer h.handled.Add(1)
 		s.MayDoNothing()
 		return nil, (*h.handler.Load())(s)

@@ -40,7 +40,7 @@ func (h *Host) check(q *steps.Query, service, key string) {
 func (h *Host) read(client, service string, look func(context.Context, Work) ([]byte, bool, error)) (r steps.Reply, err error) {
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()
-	info := WorkInfo{Client: client}
+	info := WorkInfo{Client: client, OnlyReadsClaims: true}
 	crand.Read(info.Name[:])
 	err = h.p.guard(func() error {
 		work, err := h.store.Begin(ctx, service, info)

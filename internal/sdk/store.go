@@ -55,6 +55,8 @@ type WorkInfo struct {
 	Priority uint64
 	First    bool
 	Joined   bool
+
+	OnlyReadsClaims bool
 }
 
 // A ClaimKey names an idempotency key or a result in a store.

@@ -63,6 +63,11 @@ func (s *scope) runQuery(g *guest, r *Request) (tag string, err error) {
 	if err != nil {
 		return "", err
 	}
+	w.queries.RLock()
+	defer w.queries.RUnlock()
+	if w.discarded {
+		return "", keelwright.ErrWorkEnded
+	}
 	if g.Guest == nil {
 		made, err := postgres.NewGuest(ctx, call, w.Work)
 		if err != nil {

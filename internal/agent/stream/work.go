@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"sync"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -14,9 +14,11 @@ import (
 // it runs on a connection that is in that library's process.
 type work struct {
 	keelwright.Work
-	began  time.Time
 	holder *connection // nil if no library was there to take it, which is enough to keep a key
 	loan   *loan       // nil if the work is on one of the agent's own connections, and so can have no statements
+
+	queries   sync.RWMutex // each of the application's statements holds this for reading
+	discarded bool
 }
 
 // A borrower is a store that can do work on an application's connection.
@@ -41,8 +43,8 @@ func (s *store) Begin(ctx context.Context, service string, info keelwright.WorkI
 }
 
 func (s *store) begin(ctx context.Context, service string, info keelwright.WorkInfo) (_ *work, err error) {
-	w := &work{began: time.Now()}
-	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil {
+	w := new(work)
+	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil && !info.OnlyReadsClaims {
 		w.holder = s.server.handlers.pick(ctx.Done(), service)
 	}
 	if records, ok := s.WorkStore.(borrower); ok && w.holder != nil && w.holder.lender.Load() != nil {
@@ -71,7 +73,7 @@ func (w *work) CheckCaller(ctx context.Context) error {
 // Prepare implements [keelwright.Work]. The SDK stops counting the lease here, but the work still depends on the application.
 func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
 	if w.loan != nil {
-		defer w.loan.endIn(time.Until(w.began.Add(keelwright.Lease + answerGrace))).Stop()
+		defer w.loan.endWithin(keelwright.Lease + leaseGrace).Stop()
 	}
 	return w.Work.Prepare(ctx, req)
 }
@@ -79,8 +81,11 @@ func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
 // Discard implements [keelwright.Work].
 func (w *work) Discard() {
 	if w.loan != nil {
-		defer w.loan.endIn(answerGrace).Stop()
+		defer w.loan.endWithin(windUpTime).Stop()
 	}
+	w.queries.Lock() // the store would soon end the session of a statement that is running
+	w.discarded = true
+	w.queries.Unlock()
 	w.Work.Discard()
 }
 
