@@ -56,11 +56,7 @@ func serving[S keelwright.Store](open func(order) (S, error)) func(order) error 
 // joining returns a service that takes joined calls, through [joinHTTP] or [joinGRPC].
 func joining[S sqlStore](open func(order) (S, error), listen func(order, *keelwright.Service, *sql.DB) error) func(order) error {
 	return func(o order) error {
-		store, err := open(o)
-		if err != nil {
-			return err
-		}
-		service, err := keelwright.Start(context.Background(), o.Profile, store)
+		store, service, err := startService(o, open)
 		if err != nil {
 			return err
 		}
@@ -68,10 +64,21 @@ func joining[S sqlStore](open func(order) (S, error), listen func(order, *keelwr
 	}
 }
 
+func startService[S keelwright.Store](o order, open func(order) (S, error)) (store S, service *keelwright.Service, err error) {
+	if store, err = open(o); err == nil {
+		service, err = keelwright.Start(context.Background(), o.Profile, store)
+	}
+	return store, service, err
+}
+
 func joinHTTP(o order, service *keelwright.Service, db *sql.DB) error {
 	e := o.system().engine
+	return serveJoined(o, service, func(ctx context.Context, payload []byte) error { return e.transact(ctx, db, payload) })
+}
+
+func serveJoined(o order, service *keelwright.Service, book func(context.Context, []byte) error) error {
 	return kwhttp.Install(&http.Server{Addr: o.address(), Handler: route(func(r *http.Request, payload []byte) error {
-		return kwhttp.Join(r, func(ctx context.Context) error { return e.transact(ctx, db, payload) })
+		return kwhttp.Join(r, func(ctx context.Context) error { return book(ctx, payload) })
 	})}, service).ListenAndServe()
 }
 

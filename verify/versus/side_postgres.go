@@ -12,13 +12,14 @@ import (
 func init() {
 	joinable := openPostgres(32, postgres.NoHandler)
 	for name, s := range map[string]system{
-		"commit":        {floor: "floor-prepared", serve: serving(openPostgres(16, execute)), dial: dialWhole},
-		"queue":         {floor: "floor-prepared", serve: serving(openPostgres(16, queue)), dial: dialWhole},
-		"steps":         {floor: "floor-http", serve: serving(openPostgres(32, execute)), dial: dialSteps},
-		"joined":        {floor: "floor-http", serve: joining(joinable, joinHTTP), listens: true, dial: dialJoined},
-		"joined-grpc":   {floor: "floor-http", serve: joining(joinable, joinGRPC), listens: true, dial: dialJoinedGRPC},
-		"reserve":       {floor: "floor-prepared", serve: serving(openReserve), dial: dialWhole},
-		"reserve-steps": {floor: "floor-http", serve: serving(openReserve), dial: dialSteps},
+		"commit":         {floor: "floor-prepared", serve: serving(openPostgres(16, execute)), dial: dialWhole},
+		"queue":          {floor: "floor-prepared", serve: serving(openPostgres(16, queue)), dial: dialWhole},
+		"steps":          {floor: "floor-http", serve: serving(openPostgres(32, execute)), dial: dialSteps},
+		"joined":         {floor: "floor-http", serve: joining(joinable, joinHTTP), listens: true, dial: dialJoined},
+		"joined-grpc":    {floor: "floor-http", serve: joining(joinable, joinGRPC), listens: true, dial: dialJoinedGRPC},
+		"reserve":        {floor: "floor-prepared", serve: serving(openReserve), dial: dialWhole},
+		"reserve-steps":  {floor: "floor-http", serve: serving(openReserve), dial: dialSteps},
+		"reserve-joined": {floor: "floor-http", serve: joinReserve, listens: true, dial: dialJoined},
 	} {
 		s.engine, s.setUp = postgreSQL, startCluster
 		systems[name] = s
@@ -57,13 +58,31 @@ func openPostgres(connections int, handler postgres.Handler) func(order) (*postg
 	}
 }
 
+var (
+	reservedStock    = &reserve.Counter{Table: "stock", Column: "free", Key: []string{"item"}}
+	reservedBookings = &reserve.Rows{Table: "bookings", Columns: []string{"booking", "item"}}
+)
+
+func holdBooking(hold *reserve.Hold, id, item int) {
+	hold.Take(reservedStock, 1, item)
+	hold.Insert(reservedBookings, id, item)
+}
+
 func openReserve(o order) (*reserve.Store, error) {
-	stock := &reserve.Counter{Table: "stock", Column: "free", Key: []string{"item"}}
-	bookings := &reserve.Rows{Table: "bookings", Columns: []string{"booking", "item"}}
 	return reserve.Open(context.Background(), o.database(), func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {
 		id, item, err := parse(req.Payload)
-		hold.Take(stock, 1, item)
-		hold.Insert(bookings, id, item)
+		holdBooking(hold, id, item)
 		return err
-	}, stock, bookings)
+	}, reservedStock, reservedBookings)
+}
+
+func joinReserve(o order) error {
+	_, service, err := startService(o, openReserve)
+	if err != nil {
+		return err
+	}
+	return serveJoined(o, service, func(ctx context.Context, payload []byte) error {
+		id, item, err := parse(payload)
+		return errors.Join(err, reserve.Add(ctx, service, func(hold *reserve.Hold) { holdBooking(hold, id, item) }))
+	})
 }

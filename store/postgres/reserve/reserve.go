@@ -9,6 +9,8 @@
 //   - [Hold.Lock] keeps other transactions from locking the same name.
 //   - [Hold.Run] runs a [Custom] reservation, whose SQL the application writes.
 //
+// A joined HTTP or gRPC handler says the same through [Add].
+//
 // A held part is an entry in an ordinary committed row, which lists what to do on a commit and on an abort. So
 // hundreds of parts share one row, one round trip and one flush, and no row stays locked between the vote and
 // the outcome. The server needs no max_prepared_transactions, and may be behind a pooler in
