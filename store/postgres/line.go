@@ -13,8 +13,8 @@ import (
 // A link is a connection on which the store runs statements of its own.
 type link interface {
 	closer
-	// Run runs statements in one round trip, and returns the values in all their rows.
-	Run(ctx context.Context, statements string) ([]string, error)
+	// send runs a script, and returns the values in all its rows.
+	send(ctx context.Context, s script) ([]string, error)
 }
 
 // A line is the connection of some work: one of the store's, or one that an application has lent.
@@ -25,24 +25,25 @@ type line interface {
 	// notified reports whether the server has traced a NOTIFY since the last call.
 	notified() bool
 	// tidy returns the statements that follow the end of the transaction.
-	tidy() string
+	tidy() script
 	// release gives the connection back to its pool, which closes one that is broken.
 	release(broken bool)
 }
 
 // resetSession keeps what one part has done to a session of the store's from reaching the next.
-const (
-	resetSession  = resetSettings + "; " + finishReset
-	resetSettings = `RESET ALL; RESET SESSION AUTHORIZATION; RESET ROLE`
-	finishReset   = `SELECT pg_advisory_unlock_all(), current_setting('synchronous_standby_names'), current_setting('fsync')`
+var (
+	resetSession  = resetSettings.do(finishReset)
+	resetSettings = scriptOf(`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`)
 )
+
+const finishReset = `SELECT pg_advisory_unlock_all(), current_setting('synchronous_standby_names'), current_setting('fsync')`
 
 // A direct connection is one that only the store is using.
 type direct struct{ *pgx.Conn }
 
-// Run has the statements planned afresh, since a plan that was made while the fence was empty would scan all of it.
-func (d direct) Run(ctx context.Context, statements string) (row []string, _ error) {
-	results, err := d.PgConn().Exec(ctx, statements).ReadAll()
+// send has the statements planned afresh, since a plan that was made while the fence was empty would scan all of it.
+func (d direct) send(ctx context.Context, s script) (row []string, _ error) {
+	results, err := d.PgConn().Exec(ctx, s.String()).ReadAll()
 	if err = confirmed(d.Conn, err); err != nil {
 		return nil, err
 	}
@@ -62,9 +63,9 @@ func withPgx(conn *sql.Conn, use func(*pgx.Conn) error) error {
 	return conn.Raw(func(raw any) error { return use(raw.(*stdlib.Conn).Conn()) })
 }
 
-func (p pooled) Run(ctx context.Context, statements string) (row []string, err error) {
+func (p pooled) send(ctx context.Context, s script) (row []string, err error) {
 	err = withPgx(p.conn, func(conn *pgx.Conn) (err error) {
-		row, err = direct{conn}.Run(ctx, statements)
+		row, err = direct{conn}.send(ctx, s)
 		return err
 	})
 	return row, err
@@ -97,7 +98,7 @@ func (p pooled) notified() (was bool) {
 	return was
 }
 
-func (pooled) tidy() string { return resetSession }
+func (pooled) tidy() script { return resetSession }
 
 func (p pooled) release(broken bool) {
 	if broken {
