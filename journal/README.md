@@ -79,6 +79,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 - [wake-ups](wake-ups.md): Waking threads, and not sending packets, is the cost.
 - [run-to-completion](run-to-completion.md): One thread takes a prepare from the packet to the vote.
+- [a-cold-service](a-cold-service.md): What a quiet service pays for each batch, and what made that cheaper.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
 - [several-cores](several-cores.md): An acceptor uses several cores.
