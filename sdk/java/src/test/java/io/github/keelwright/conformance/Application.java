@@ -29,13 +29,14 @@ import java.util.Locale;
 /** The test application of {@code keelwright conform library}. It uses only the library's public interface. */
 public final class Application {
   static final ObjectMapper JSON = new ObjectMapper();
+  private static final int CONNECTIONS = 16;
 
   private final Keelwright keelwright;
   private final Script script;
 
   private Application(Keelwright keelwright) {
     this.keelwright = keelwright;
-    this.script = new Script(keelwright.lend(Database.pool(System.getenv("KEELWRIGHT_TEST_DATABASE")), Database.CONNECTIONS));
+    this.script = new Script(keelwright.lend(Database.pool(System.getenv("KEELWRIGHT_TEST_DATABASE"), CONNECTIONS), CONNECTIONS));
   }
 
   public static void main(String[] args) throws Exception {

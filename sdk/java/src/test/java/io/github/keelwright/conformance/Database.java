@@ -8,20 +8,18 @@ import javax.sql.DataSource;
 
 /** The application's own pool, of connections to a private server that listens only on a Unix socket. */
 final class Database {
-  static final int CONNECTIONS = 16;
-
   private Database() {}
 
   /** Takes a connection string in either of libpq's forms. */
-  static DataSource pool(String source) {
+  static DataSource pool(String source, int connections) {
     var pool = new HikariConfig();
-    pool.setJdbcUrl("jdbc:postgresql://127.0.0.1/postgres?sslmode=disable&gssEncMode=disable");
+    pool.setJdbcUrl("jdbc:postgresql://127.0.0.1/" + parameter(source, "dbname", "postgres") + "?sslmode=disable&gssEncMode=disable");
     pool.setUsername(parameter(source, "user", "postgres"));
     pool.addDataSourceProperty("currentSchema", parameter(source, "search_path", "public"));
     pool.addDataSourceProperty("socketFactory", UnixSockets.class.getName());
     pool.addDataSourceProperty("socketFactoryArg", parameter(source, "host", "") + "/.s.PGSQL.5432");
     pool.setMinimumIdle(1);
-    pool.setMaximumPoolSize(CONNECTIONS);
+    pool.setMaximumPoolSize(connections);
     pool.setInitializationFailTimeout(-1); // it connects in the background, since the server may be down
     return new HikariDataSource(pool);
   }
