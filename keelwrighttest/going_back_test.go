@@ -50,6 +50,11 @@ func (s *replicated) now() *embedded.DB {
 	return s.DB
 }
 
+// Identity does not pass on the primary's promise that it never goes back.
+func (s *replicated) Identity(_ context.Context, fresh uint64) (uint64, error) {
+	return s.DB.Identity(context.Background(), fresh)
+}
+
 func (s *replicated) Forget(ctx context.Context, floors []keelwright.Epoch) error {
 	if !s.marking.TryRLock() {
 		return errors.New("not now")
@@ -178,7 +183,7 @@ func TestADatabaseThatGoesBackUnderItsProcessStopsTheService(t *testing.T) {
 			}
 			time.Sleep(100 * time.Millisecond)
 			store.promoted.Store(true)
-			for range 150 { // more than the acceptors remember
+			for range 150 { // later commits must not hide it
 				sell(t, cluster)
 			}
 			resume()
@@ -296,5 +301,26 @@ func TestNoVoteFollowsAFailoverUntilNothingIsFoundLost(t *testing.T) {
 				t.Errorf("no commit was lost, and the service has stopped with %v", err)
 			}
 		})
+	}
+}
+
+// An uncounted store holds work, and does not say whether it can go back.
+type uncounted struct{ *embedded.DB }
+
+func (s uncounted) Identity(_ context.Context, fresh uint64) (uint64, error) {
+	return s.DB.Identity(context.Background(), fresh)
+}
+
+func TestAStoreThatCouldLoseAKeyUnnoticedTakesNone(t *testing.T) {
+	t.Parallel()
+	cluster, db := keelwrighttest.New(t), openVesselIn(t, t.TempDir())
+	mustStart(t, cluster.ServiceProfile("vessel"), uncounted{db})
+	cluster.Await("vessel")
+	ops := []keelwright.Op{{Service: "vessel"}}
+	if _, err := cluster.Client().Exec(patiently(t), ops, keelwright.Key("vessel", "order-1")); err == nil || !strings.Contains(err.Error(), "CountFailovers") {
+		t.Errorf("a try with a key has returned %v", err)
+	}
+	if _, err := cluster.Client().Exec(patiently(t), ops, keelwright.ReadYourWrites()); err != nil || slotsSold(t, db) != 1 {
+		t.Errorf("one without has returned %v, and %d have been applied in all", err, slotsSold(t, db))
 	}
 }

@@ -72,12 +72,15 @@ type (
 
 	// Post is all that a participant has to say of marks. It replaces any with a lower version.
 	Post struct {
-		Version  uint32
-		Own      StoreMark
-		Others   []StoreMark // with the states that it has found them to have
-		Lacks    SeriesID    // if not 0, it has served, and its store lacks something that this writer wrote
-		Failing  bool        // the store does not answer, so another replica would serve better
-		Checking bool        // it wants [Board.Commits]
+		Version uint32
+		Own     StoreMark
+		Others  []StoreMark // with the states that it has found them to have
+		Lacks   SeriesID    // if not 0, it has served, and its store lacks something that this writer wrote
+		Failing bool        // the store does not answer, so another replica would serve better
+
+		// These differ for each acceptor. An earlier release leaves them 0.
+		Check  uint32 // rises whenever it wants [Commits]
+		Covers uint64 // it had been told this position before it raised its mark
 	}
 
 	// Board has the marks of a participant's services, and is sent again whenever they change.
@@ -85,7 +88,24 @@ type (
 		Version uint32 // of the board, within its session
 		Post    uint32 // the version of the post that it has taken in, and saved
 		Marks   []StoreMark
-		Commits []Part // the latest of those services' that the acceptor has accepted, if the post asks for them
+		Lists   bool // the acceptor answers [Post.Check], as one of an earlier release does not
+	}
+
+	// Commits is one piece of the answer to [Post.Check]: every part that the acceptor knows the participant's services to
+	// have voted for, and that no mark covers.
+	Commits struct {
+		Check    uint32
+		Board    uint32 // the version of the board that has those marks
+		By       Incarnation
+		Position uint64 // in the acceptor's log, up to which the answer goes
+		Total    uint32 // of the parts in all the pieces
+		Parts    []Part
+	}
+
+	// Cover asks a participant to raise its mark, so that the acceptor can drop its services' commits up to a position.
+	Cover struct {
+		Position uint64
+		Leaders  []Incarnation // the acceptors that proposed them, with 0 for any that is not known
 	}
 
 	// Marks is a record of the log, and is how acceptors pass marks on.
@@ -97,4 +117,6 @@ func (Bound) message()    {}
 func (Bindings) message() {}
 func (Post) message()     {}
 func (Board) message()    {}
+func (Commits) message()  {}
+func (Cover) message()    {}
 func (Marks) message()    {}

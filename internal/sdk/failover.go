@@ -2,7 +2,9 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 )
 
@@ -18,7 +20,11 @@ type failoversKey struct{}
 // CountFailovers is described at the root package's.
 func CountFailovers(ctx context.Context, count func() uint64) {
 	if f, ok := ctx.Value(failoversKey{}).(*failovers); ok {
-		f.count.Store(&count)
+		if earlier := f.count.Load(); earlier != nil { // a wrapper and the store inside it may each have one
+			f.count.Store(new(func() uint64 { return (*earlier)() + count() }))
+		} else {
+			f.count.Store(&count)
+		}
 	}
 }
 
@@ -38,10 +44,30 @@ func (p *Participant) noteFailovers() {
 	}
 }
 
-var errRechecking = fmt.Errorf("%w: the service's database has failed over, and has yet to show that it has every key", ErrConflict)
+var errRechecking = fmt.Errorf("%w: the service's store has yet to show that it has every key", ErrConflict)
+
+var errUncounted = errors.New("the service's store does not say when its database fails over, so it could lose a key unnoticed, and takes none. " +
+	"Nothing was applied. Have its Identity call CountFailovers")
+
+// unchecked is no store's count.
+const unchecked = math.MaxUint64
+
+func (f *failovers) counted() bool { return f.count.Load() != nil }
+
+// noteChecked ends a turn.
+func (p *Participant) noteChecked() {
+	if f := &p.failovers; p.machine.HasEveryKey() {
+		f.checked.Store(f.told)
+	} else {
+		f.checked.Store(unchecked)
+	}
+}
 
 // vouch follows a read that has found nothing in the store, and fails if that may only show what a failover has lost.
 func (f *failovers) vouch() error {
+	if !f.counted() {
+		return errUncounted
+	}
 	if f.now() != f.checked.Load() {
 		return errRechecking
 	}

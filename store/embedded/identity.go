@@ -3,6 +3,8 @@ package embedded
 import (
 	"context"
 	"encoding/binary"
+
+	"github.com/keelwright/keelwright"
 )
 
 // The store's identity is a row of a service whose name no real one can have.
@@ -10,6 +12,7 @@ const identityService, identityKey = "\x00store", "identity"
 
 // Identity implements [keelwright.Store].
 func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
+	keelwright.CountFailovers(ctx, func() uint64 { return 0 }) // it cannot go back while it is open
 	value, err := db.Get(identityService, identityKey)
 	if value == nil && err == nil {
 		err = db.Update(ctx, identityService, func(tx *Tx) (err error) {

@@ -58,28 +58,52 @@ var identityBugs = []bug{
 		{protocol, "if s.post.Lacks != 0 {", "if false {"},
 	}},
 	{"last-commits-not-shown", "An acceptor keeps no record of a service's latest commits.", []edit{
-		{protocol, "lg.binder.noteAccepted(r)", ""},
+		{protocol, "lg.binder.noteAccepted(e, r)", ""},
 	}},
 	{"last-commits-trimmed", "A checkpoint leaves out the latest commits.", []edit{
-		{protocol, "len(record.Body) > 0 {", "false {"},
+		{protocol, "a.binder.copyCommitsForward(keepFrom)", ""},
 	}},
 	{"last-commits-outlast-the-word", "The commits that an operator has given up are still required.", []edit{
-		{protocol, "!bound || n.Generation > b.Generation {", "!bound {"},
+		{protocol, "bound && n.Generation > b.Generation {", "false {"},
 	}},
 	{"repeated-commit-required", "A commit that an operator has given up is required again once a later ballot repeats it.", []edit{
-		{protocol, "protocol.Committed && m.Ballot.IsZero() {\n\t\tfor _, name", "protocol.Committed {\nfor _, name"},
+		{protocol, "!e.HasAcceptedCommit(m.ID.Digest)", "true"},
 	}},
-	{"absent-acceptor-never-asked", "An acceptor that was away when a store was admitted is never asked for its commits.", []edit{
-		{protocol, "slices.ContainsFunc(p.Online, wasAway)", "_ = wasAway; false"},
+	{"recovered-commit-not-shown", "A commit that only a later ballot has saved is not required.", []edit{
+		{protocol, "!e.HasAcceptedCommit(m.ID.Digest)", "false"},
 	}},
-	{"trail-spans-an-outage", "A part stands for those that were prepared before the database paused.", []edit{
-		{protocol, "t.run == 0 || now-t.preparedAt >= MinOutage", "t.run == 0"},
+	{"overtaken-commit-dropped", "A commit is dropped once enough others have followed it, however soon.", []edit{
+		{protocol, "len(c.seconds) <= keptSeconds", "false"},
 	}},
-	{"trail-not-read", "A running process does not look for the parts that it has applied.", []edit{
-		{protocol, "if withTrail {", "if false {"},
+	{"votes-in-hand-not-shown", "A store need not have a part whose transaction still waits for another vote.", []edit{
+		{protocol, "bd.votesInHand(s.Services)", "bd.votesInHand(nil)"},
 	}},
-	{"dead-replica-not-checked", "Nobody looks for the last commits of a replica that has died.", []edit{
-		{protocol, "required && w.wasLive && !w.Live", "false && w.wasLive && !w.Live"},
+	{"superseded-vote-counts", "A process whose place another has taken can still vote.", []edit{
+		{protocol, "{ return s.attached && !s.aside }", "{ return true }"},
+	}},
+	{"superseded-vote-kept", "The direct path keeps the votes of a process whose place another has taken.", []edit{
+		{protocol, "bd.gatherer.forgetVotesOf(m.Service)", ""},
+	}},
+	{"late-commit-covered-unseen", "A mark covers what an acceptor that has never been asked proposes.", []edit{
+		{protocol, "return !slices.Contains(s.leaders, i)", "return false"},
+	}},
+	{"uncounted-store-trusted", "A store that tells of no failovers is not asked about its commits.", []edit{
+		{protocol, "!s.counted || slices", "slices"},
+	}},
+	{"one-group-frees-keys", "A key is called free before every group has shown its commits.", []edit{
+		{protocol, "default:\n\t\t\ts.complete = false", "default:"},
+	}},
+	{"doubts-free-keys", "A key is called free while a part that the store lacks may yet commit.", []edit{
+		{protocol, "s.complete && len(s.doubts) == 0", "s.complete"},
+	}},
+	{"commits-not-inherited", "Neither a successor nor a new disk is given the commits that no mark covers.", []edit{
+		{protocol, "record.Tag >= bd.bindings[record.Service].Generation", "false"},
+	}},
+	{"floor-hides-a-loss", "A floor passes a commit that no mark covers.", []edit{
+		{protocol, "floors.Withhold(id.Epoch)", "_ = id"},
+	}},
+	{"one-acceptor-gives-floors", "A floor is raised though one acceptor holds it back.", []edit{
+		{protocol, "given[len(given)-quorum.WideSize(len(given))]", "given[len(given)+1-quorum.WideSize(len(given))]"},
 	}},
 	{"vote-before-the-recheck", "A process votes after a failover, before it has been admitted again.", []edit{
 		{protocol, "!p.inSync && !p.Rechecking() &&", "!p.inSync &&"},

@@ -69,10 +69,13 @@ const outcomeWait = 2 * time.Second
 // checkServed follows each turn of a process whose store claims its names.
 func (p *participant) checkServed() {
 	s := p.store
+	hasWord := func(r *participant) bool { return r.word > s.wentBackIn } // which speaks for the whole store
+	if s.lostACommit && p.machine.HasEveryKey() && !slices.ContainsFunc(s.replicas, hasWord) {
+		p.w.violate("one commit for each key", "%s has lost a commit, and would call its key free without an operator's word", p.name)
+	}
 	if p.spoke || !p.machine.SpeaksForItsServices() {
 		return
 	}
-	hasWord := func(r *participant) bool { return r.word > s.wentBackIn } // which speaks for the whole store
 	if s.lostACommit && !slices.ContainsFunc(s.replicas, hasWord) && p.w.now < p.born+outcomeWait/2 {
 		p.w.violate("one name has one store", "%s has lost a commit, and is served without an operator's word", p.name)
 	}

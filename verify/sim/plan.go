@@ -11,6 +11,8 @@ import (
 // A plan is what a seed decides before anything runs. Each kind of trouble is left out of many
 // seeds altogether, because a run with every fault in it only ever shows the shallowest bugs.
 type plan struct {
+	uncounted bool // the stores do not promise to tell of their failovers
+
 	size               int   // of a group
 	laterSizes         []int // of the groups after the first, if they differ
 	groupCount         int

@@ -76,7 +76,7 @@ func (pr *pruner) sendFloors() {
 	pr.floorsTurn = (pr.floorsTurn + 1) % turns
 	for i := pr.floorsTurn; i < len(pr.peers.subscribers); i += turns {
 		if s := pr.peers.subscribers[i]; s.Role == protocol.RoleParticipant {
-			if floors := pr.floors(); len(floors.Below) > 0 {
+			if floors := pr.floorsFor(s); len(floors.Below) > 0 {
 				pr.net.Send(s.peer, floors)
 			}
 		}

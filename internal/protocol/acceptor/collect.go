@@ -128,6 +128,10 @@ func (co *collector) onVote(from *session, m protocol.Vote) {
 		}
 		return
 	}
+	if m.Prepared && !from.mayVote() {
+		c.parts[i].askedOn = 0 // so one that serves is asked again
+		return
+	}
 	co.noteAge(c, m.Age)
 	if m.Prepared {
 		c.NotePrepared(i)

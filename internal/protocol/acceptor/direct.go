@@ -3,6 +3,7 @@
 package acceptor
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -95,4 +96,9 @@ func (r *recent[V]) put(id protocol.ID, v V, few int) {
 func (r *recent[V]) remove(id protocol.ID) {
 	delete(r.newer, id)
 	delete(r.older, id)
+}
+
+func (r *recent[V]) removeIf(is func(protocol.ID, V) bool) {
+	maps.DeleteFunc(r.newer, is)
+	maps.DeleteFunc(r.older, is)
 }

@@ -140,6 +140,8 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 		a.groups.outsiders[i].findings.saved = m.UpTo
 	case protocol.Marks:
 		a.binder.onPassedMarks(m)
+	case protocol.Request:
+		a.binder.inherit(m)
 	case protocol.HandoverOffer:
 		a.handover.onHandoverOffer(from, m)
 	case protocol.Fetch:

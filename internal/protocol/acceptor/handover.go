@@ -52,6 +52,7 @@ func (ho *handover) handOver() {
 		// Only once the retirement is on disk, so that no restart can make us tell a presumed abort again.
 		ho.log.onceSynced(func() { ho.findings.save(protocol.Finding{Kind: protocol.MemberRetired, By: self}) })
 	}
+	ho.handOverStores()
 	if ho.stage != protocol.Retiring || ho.now < ho.offerDue {
 		return
 	}
@@ -78,6 +79,18 @@ func (ho *handover) handOver() {
 	// As a reply, so that no restart can make us forget that we are retiring.
 	for m := range protocol.Member(ho.cfg.Size) {
 		ho.log.reply(m, protocol.HandoverDone{Successor: ho.successor})
+	}
+}
+
+// handOverStores passes on the stores' records once we can accept nothing more. It too goes on after we have retired, in each new session.
+func (ho *handover) handOverStores() {
+	if ho.stage < protocol.Retiring || slices.ContainsFunc(ho.ledger.live, func(s *series) bool { return len(s.closable()) > 0 }) {
+		return
+	}
+	for _, to := range ho.groups.outsiders {
+		if to.Group == ho.layout.Successor(ho.cfg.Group, protocol.Retiring) {
+			ho.ledger.binder.bequeath(to)
+		}
 	}
 }
 

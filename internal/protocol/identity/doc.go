@@ -11,7 +11,7 @@
 //
 //	the store's number   a [protocol.Binding], which tells it from a store that began empty
 //	its marks            each process raises one as it works, which tells the store from any older state of it
-//	its latest commits   [Commits], and a running process's [Trail], for the moments since the last mark
+//	its latest commits   [Commits], each of which is kept until a mark covers it
 //
 // and the store has its cluster's name in return, as each of its parts does; see [ClusterTag].
 //
@@ -23,7 +23,8 @@
 //     lacks something. With no verdict, the newcomer supersedes those who served.
 //  3. It posts that it is serving, and reads a majority's record again before it works; see [SecondLook]. Of two that do
 //     so at once, at least one sees the other.
-//  4. It goes on looking for the others' marks, and for its own last writes before it raises its mark again.
+//  4. It goes on looking for the others' marks, and for its own before it raises that again. If its store does not tell
+//     of failovers, it also looks for each commit before its mark covers that.
 //
 // A process that lacks something stops. If it has served, it first disputes the name, so that the others stop too,
 // and a restart does not forget it. One that has been superseded gets no work until it has asked again, and

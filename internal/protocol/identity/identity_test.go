@@ -1,10 +1,8 @@
 package identity
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -19,81 +17,44 @@ func numbered(n int) protocol.Part {
 	return protocol.Part{ID: protocol.ID{Epoch: protocol.Epoch{Number: uint32(n)}}, Service: "yard"}
 }
 
-// A database takes overlapping prepares, loses the end of its log, and after a pause or a failure takes more.
-func TestATrailHasALostPartIfAnyIsLost(t *testing.T) {
-	for seed := range uint64(2000) {
-		dice, trail := rand.New(rand.NewPCG(seed, 0)), new(Trail)
-		type event struct {
-			at protocol.Time
-			do func()
-		}
-		var events []event
-		const outageAt = time.Second
-		cut, pause := outageAt-time.Duration(dice.IntN(20_000))*time.Microsecond, MinOutage
-		if seed%2 == 0 {
-			pause, events = 0, append(events, event{outageAt, trail.Break})
-		}
-		lost := map[protocol.Part]bool{}
-		for n := range 400 {
-			part, took := numbered(n+1), time.Duration(2+dice.IntN(3000))*time.Microsecond
-			began := outageAt - took - time.Duration(1+dice.IntN(40_000))*time.Microsecond
-			if n%2 == 0 {
-				began = outageAt + pause + time.Duration(1+dice.IntN(40_000))*time.Microsecond
-			}
-			var stamp Stamp
-			events = append(events, event{began + took, func() { stamp = trail.Prepared(began + took) }})
-			if written := began + 1 + time.Duration(dice.Int64N(int64(took-1))); dice.IntN(4) > 0 { // the others abort
-				lost[part] = written > cut && written < outageAt
-				events = append(events, event{began + took + time.Duration(1+dice.IntN(3000))*time.Microsecond, func() { trail.Applied(part, began, stamp) }})
-			}
-		}
-		slices.SortStableFunc(events, func(a, b event) int { return int(a.at - b.at) })
-		for _, e := range events {
-			e.do()
-		}
-		anyLost := false
-		for _, is := range lost {
-			anyLost = anyLost || is
-		}
-		parts := trail.Pending()
-		if found := slices.ContainsFunc(parts, func(part protocol.Part) bool { return lost[part] }); found != anyLost || len(parts) > 80 {
-			t.Fatalf("seed %d: whether a part is lost is %t, and whether one of the trail's %d is, is %t", seed, anyLost, len(parts), found)
-		}
-	}
-}
-
-// The main job's rate, with two milliseconds for each prepare.
-func TestABusyStoreIsAskedAboutFewParts(t *testing.T) {
-	var trail Trail
-	var now protocol.Time
-	second := func() {
-		for n := range 30_000 {
-			now += time.Second / 30_000
-			trail.Applied(numbered(n+1), now-2*time.Millisecond, trail.Prepared(now))
-		}
-	}
-	if second(); len(trail.Pending()) > 64 {
-		t.Errorf("the store is asked about %d parts", len(trail.Pending()))
-	}
-	if allocations := testing.AllocsPerRun(3, second); allocations > 0 {
-		t.Errorf("a second's parts take %v allocations", allocations)
-	}
-}
-
-func TestAnAcceptorRemembersTheLatestCommitsOnceEach(t *testing.T) {
-	var commits Commits
+func TestAnAcceptorKeepsEveryCommitThatNoMarkCovers(t *testing.T) {
+	var commits, replayed Commits
 	var want []protocol.ID
-	for n := range 3*KeptCommits + 5 {
-		commits.Add(numbered(n).ID)
-		want = append(want, numbered(n).ID)
+	const covered, all = 100, 3 * commitsPerRecord
+	for n := 1; n <= all; n++ {
+		if commits.Add(numbered(n).ID, uint64(n)); n > covered {
+			want = append(want, numbered(n).ID)
+		}
 	}
-	commits.Add(want[len(want)-1])
-	var restored Commits
-	if restored.Restore(commits.Record("yard")); !slices.Equal(restored.All(), commits.All()) {
-		t.Errorf("the record of %v brings back %v", commits.All(), restored.All())
+	commits.Cover(covered)
+	index := uint64(all)
+	for range 2 { // the second checkpoint has nothing to write
+		commits.CopyForward("yard", uint64(all)+1, func(record protocol.Request) uint64 {
+			if index++; len(record.Body) > protocol.MaxBodyBytes {
+				t.Fatalf("a record of %d bytes could not be read back", len(record.Body))
+			}
+			replayed.Apply(record, index)
+			return index
+		})
 	}
-	if got := commits.All(); !slices.Equal(got, want[len(want)-KeptCommits+1:]) {
-		t.Errorf("it has %v", got)
+	for _, c := range []Commits{commits, replayed} {
+		if got := slices.Collect(c.All()); !slices.Equal(got, want) {
+			t.Errorf("it has %d commits, and should have the last %d", len(got), len(want))
+		}
+	}
+}
+
+func TestCommitsAreBoundedThoughNoMarkIsHeardOf(t *testing.T) {
+	var commits Commits
+	const rate, busy = 5000, 30
+	for second := range 2 * busy {
+		for n := 0; second < busy && n < rate; n++ {
+			commits.Add(protocol.ID{}, uint64(second*rate+n+1))
+		}
+		commits.Cover(commits.Excess())
+		if want := min(second+1, keptSeconds) * rate; len(commits.entries) != want {
+			t.Fatalf("after %d seconds it has %d commits, and should have %d", second+1, len(commits.entries), want)
+		}
 	}
 }
 

@@ -13,6 +13,9 @@ type failover struct {
 	former     protocol.Epoch // its last mark before, whose count it may not have posted
 }
 
+// CountsFailovers promises that [Participant.FailedOver] will be called. The store is then not asked about every commit.
+func (p *Participant) CountsFailovers() { p.sharing.counted = true }
+
 // FailedOver says that the store's calls have begun to reach another server. It must come before the result of any that did.
 func (p *Participant) FailedOver() {
 	if s := p.sharing; s != nil {
@@ -29,7 +32,7 @@ func (p *Participant) renewMark() {
 	if s.admitted {
 		s.former = s.own.Floor()
 	}
-	s.renewing, s.seen = false, nil
+	s.renewing = false
 	clear(s.others) // what was found of their marks was found elsewhere
 	s.begin()
 	for _, tx := range p.schedule.Scheduled() {
@@ -38,5 +41,18 @@ func (p *Participant) renewMark() {
 				s.unchecked = append(s.unchecked, part.part())
 			}
 		}
+	}
+}
+
+// noteReturn follows an outage of the store. A server that is resumed from a snapshot is no other server, so no count shows it.
+// Only keys wait for this check: maintenance fails a review too, and may be waiting for a part that needs our vote.
+func (p *Participant) noteReturn() {
+	if s := p.sharing; s != nil && s.admitted {
+		for _, w := range s.others {
+			w.Sought = 0
+		}
+		clear(s.seen)
+		s.checkAfresh()
+		s.returned, s.changed = true, true
 	}
 }

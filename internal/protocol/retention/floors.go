@@ -27,6 +27,14 @@ func (f Floors) Withhold(e protocol.Epoch) {
 	}
 }
 
+// Of returns the floor of a series, or 0.
+func (f Floors) Of(s protocol.SeriesID) uint32 {
+	if i := f.index(s); i >= 0 {
+		return f[i].Number
+	}
+	return 0
+}
+
 func (f Floors) index(s protocol.SeriesID) int {
 	return slices.IndexFunc(f, func(e protocol.Epoch) bool { return e.Series == s })
 }

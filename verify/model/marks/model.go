@@ -26,6 +26,7 @@ type Rules struct {
 	CallSuperseded  bool // the acceptors give work to one whose mark has been set aside
 	OverlookCommits bool // a newcomer looks only for marks
 	CommitsOnlyOnce bool // or does not look for the commits again once it has superseded the others
+	CoverUnraised   bool // the acceptors drop commits for a mark that was raised before them
 }
 
 type stage uint8
@@ -67,7 +68,7 @@ type state struct {
 	volumes    [2]volume
 	copied     bool
 	generation uint8
-	accepted   set // the commits that the acceptors remember
+	accepted   set // the commits that no mark covers
 }
 
 func (m mark) of(i int) protocol.StoreMark {
@@ -188,7 +189,11 @@ func (r Rules) next(s state) (all []state) {
 					identity.Judge(v)
 					p.take(v)
 					n.post(i, protocol.Serving)
+					n.accepted = 0 // to cover fewer only asks more of a newcomer
 				})
+			}
+			if r.CoverUnraised {
+				step(working, func(n *state, _ *process) { n.accepted = 0 })
 			}
 		}
 	}

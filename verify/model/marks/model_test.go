@@ -17,6 +17,7 @@ func TestEachWeakenedRuleFails(t *testing.T) {
 		{WorkAtOnce: true}:      "a store that lacks a mark",
 		{CallSuperseded: true}:  "both volumes are served",
 		{OverlookCommits: true}: "a store that lacks a commit",
+		{CoverUnraised: true}:   "a store that lacks a commit",
 		{CommitsOnlyOnce: true}: "a store that lacks a commit",
 	} {
 		if _, err := rules.Check(); err == nil || !strings.HasPrefix(err.Error(), want) {

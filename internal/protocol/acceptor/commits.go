@@ -1,0 +1,184 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package acceptor
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
+	"github.com/keelwright/keelwright/internal/protocol/retention"
+)
+
+// We can show a store every vote of prepared that we have counted or accepted: either by itself, or by a mark that covers it.
+// See [identity.Commits].
+
+const (
+	partsPerMessage = 1 << 10
+	listedPartCost  = 4 // see markRate
+)
+
+// commitLists is that side of the binder.
+type commitLists struct {
+	commits map[string]*identity.Commits
+
+	led         [protocol.MaxMembers]protocol.Position // each member's incarnation, and the last commit that we took from it
+	unknownUpTo uint64                                 // the last that came from an earlier incarnation, or from another group
+}
+
+func (bd *binder) commitsOf(service string) *identity.Commits {
+	c := bd.commits[service]
+	if c == nil {
+		c = new(identity.Commits)
+		bd.commits[service] = c
+	}
+	return c
+}
+
+// noteAccepted takes a proposal that we are about to accept, now or from the log. One that we have accepted before is
+// no news, and an operator may have given it up since.
+func (bd *binder) noteAccepted(e *epoch, m protocol.Phase2a) {
+	if m.Votes.Outcome() == protocol.Committed && (m.Ballot.IsZero() || !e.HasAcceptedCommit(m.ID.Digest)) {
+		for _, name := range m.Votes.Services {
+			bd.commitsOf(name).Add(m.ID, bd.log.written)
+		}
+	}
+}
+
+// noteLeader follows the acceptance of a member's proposal.
+func (bd *binder) noteLeader(from protocol.Member) {
+	led, incarnation := &bd.led[from], bd.peers.members[from].Incarnation
+	if led.Incarnation != incarnation {
+		bd.unknownUpTo = max(bd.unknownUpTo, led.Index)
+	}
+	*led = protocol.Position{Incarnation: incarnation, Index: bd.log.written}
+}
+
+func (bd *binder) applyCommits(record protocol.Request) {
+	bd.commitsOf(record.Service).Apply(record, bd.log.written)
+}
+
+func (bd *binder) writeCommits(record protocol.Request) {
+	bd.log.append(record)
+	bd.applyCommits(record)
+}
+
+// cover comes after the record of the mark or the generation that allows it, so no crash leaves us with neither.
+func (bd *binder) cover(service string, position uint64) {
+	if oldest, any := bd.commitsOf(service).Oldest(); any && oldest <= position {
+		bd.writeCommits(identity.CoverRecord(service, position))
+	}
+}
+
+func (bd *binder) boundCommits() {
+	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
+		bd.cover(name, bd.commits[name].Excess())
+	}
+}
+
+// copyCommitsForward ends a checkpoint.
+func (bd *binder) copyCommitsForward(keepFrom uint64) {
+	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
+		if _, bound := bd.bindings[name]; !bound {
+			delete(bd.commits, name)
+			continue
+		}
+		bd.commits[name].CopyForward(name, keepFrom, func(record protocol.Request) uint64 {
+			bd.log.append(record)
+			return bd.log.written
+		})
+	}
+}
+
+// listCommits follows a post, whose verdicts have been taken in. So no vote of a process that it supersedes is counted later.
+func (bd *binder) listCommits(s *session) {
+	if s.post.Check <= s.listed {
+		return
+	}
+	s.listed = s.post.Check
+	parts := bd.votesInHand(s.Services)
+	for _, name := range s.Services {
+		for id := range bd.commitsOf(name).All() {
+			parts = append(parts, protocol.Part{ID: id, Service: name})
+		}
+	}
+	s.account.marks.Spend(bd.now, markRate, moveCost+listedPartCost*len(parts))
+	m := protocol.Commits{Check: s.listed, Board: s.board.Version, By: bd.disk.Incarnation(), Position: bd.log.written, Total: uint32(len(parts))}
+	if len(parts) == 0 {
+		bd.answer(s, m)
+	}
+	for m.Parts = range slices.Chunk(parts, partsPerMessage) {
+		bd.answer(s, m)
+	}
+}
+
+// votesInHand returns the parts of some services whose votes of prepared we have counted, in transactions that are undecided.
+// Those on the direct path are forgotten instead; see [gatherer.forgetVotesOf].
+func (bd *binder) votesInHand(services []string) (parts []protocol.Part) {
+	for _, c := range bd.underWay.Scheduled() {
+		for i, name := range c.Services() {
+			if c.Prepared()&(1<<i) != 0 && slices.Contains(services, name) {
+				parts = append(parts, protocol.Part{ID: c.id, Service: name})
+			}
+		}
+	}
+	return parts
+}
+
+// remind asks one replica of each of a session's services to cover its commits, and lowers the floors that the session is
+// about to be sent, since a store that has a floor can no longer say that it lacks a part below it.
+func (bd *binder) remind(s *session, floors retention.Floors) {
+	first, asked := bd.log.written, false
+	for _, name := range s.Services {
+		commits := bd.commitsOf(name)
+		oldest, any := commits.Oldest()
+		if _, bound := bd.bindings[name]; !any || !bound {
+			continue
+		}
+		if bd.peers.services[name].route(bd.now, protocol.ID{}) == s && s.taken > 0 {
+			if s.post.Check == 0 { // an earlier release, whose marks rise unasked
+				bd.cover(name, bd.log.written)
+				continue
+			}
+			asked = true
+		}
+		first = min(first, oldest)
+		for id := range commits.All() {
+			floors.Withhold(id.Epoch)
+		}
+	}
+	if !asked {
+		return
+	}
+	m := protocol.Cover{Position: bd.log.written}
+	for _, led := range append(bd.led[:], protocol.Position{Index: bd.unknownUpTo}) {
+		if led.Index >= first {
+			m.Leaders = append(m.Leaders, led.Incarnation)
+		}
+	}
+	bd.net.Send(s.peer, m)
+}
+
+// bequeath gives the whole record to a member of our successor, or to one of our own with a new disk. Neither counts nor
+// commits are passed on otherwise.
+func (bd *binder) bequeath(to *session) {
+	if to.bequeathed {
+		return
+	}
+	to.bequeathed = true
+	bd.tellMarks(to, bd.allMarks())
+	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
+		for _, record := range bd.commits[name].Records(name) {
+			record.Tag = bd.bindings[name].Generation // which has no other place in the message
+			bd.net.Send(to.peer, record)
+		}
+	}
+}
+
+func (bd *binder) inherit(record protocol.Request) {
+	if record.Tag >= bd.bindings[record.Service].Generation {
+		bd.writeCommits(protocol.Request{Service: record.Service, Body: record.Body})
+		bd.unknownUpTo = bd.log.written
+	}
+}

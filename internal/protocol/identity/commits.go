@@ -1,0 +1,128 @@
+package identity
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// Commits is the transactions with a part in one service whose commits an acceptor has accepted, and that no mark covers yet.
+// The service voted prepared in each, so its store holds the part, or has applied it, or the transaction has aborted after all.
+//
+// A commit's position is the index of its record in the acceptor's log. The acceptor tells the service a position, and the
+// service then raises its mark. That comes later in the store's log than every part up to the position, so it covers them.
+type Commits struct {
+	entries []commit
+	seconds []uint64 // the position at the end of each of the last few in which there were commits
+}
+
+type commit struct {
+	id       protocol.ID
+	position uint64
+	logged   uint64 // the index of the latest record that has it
+}
+
+// An acceptor that is cut off from a service hears of no marks, and goes on accepting what the others propose. So it drops
+// a commit that keptCommits others have followed, in keptSeconds different seconds. A store that lacks it lacks later ones too.
+const keptCommits, keptSeconds = 1 << 12, 8
+
+const commitsPerRecord = protocol.MaxBodyBytes / protocol.IDBytes
+
+// Add adds nothing to a vote or to the log, since the commit's own record rebuilds it.
+func (c *Commits) Add(id protocol.ID, position uint64) {
+	c.entries = append(c.entries, commit{id, position, position})
+}
+
+// All yields them with the oldest first.
+func (c *Commits) All() iter.Seq[protocol.ID] {
+	return func(yield func(protocol.ID) bool) {
+		for i := range c.entries {
+			if !yield(c.entries[i].id) {
+				return
+			}
+		}
+	}
+}
+
+// Oldest returns the position of the first, if there is any.
+func (c *Commits) Oldest() (position uint64, ok bool) {
+	if len(c.entries) == 0 {
+		return 0, false
+	}
+	return c.entries[0].position, true
+}
+
+// Cover drops those up to a position.
+func (c *Commits) Cover(position uint64) {
+	if c.entries = slices.DeleteFunc(c.entries, func(e commit) bool { return e.position <= position }); len(c.entries) == 0 {
+		c.entries, c.seconds = nil, nil
+	}
+}
+
+// Excess is called once a second. It returns the position up to which they must be dropped, or 0.
+func (c *Commits) Excess() uint64 {
+	n := len(c.entries)
+	if n <= keptCommits || slices.Contains(c.seconds, c.entries[n-1].position) {
+		return 0
+	}
+	if c.seconds = append(c.seconds, c.entries[n-1].position); len(c.seconds) <= keptSeconds {
+		return 0
+	}
+	old := c.seconds[0]
+	c.seconds = slices.Delete(c.seconds, 0, 1)
+	return min(old, c.entries[n-keptCommits].position-1)
+}
+
+// In the log, and between groups, a change of a service's commits is a [protocol.Request]. Its body has ids to add, and its
+// tag a position that is covered. An earlier release passes over that, so the log's format stays as it was.
+
+// CoverRecord is the record of a [Commits.Cover].
+func CoverRecord(service string, position uint64) protocol.Request {
+	return protocol.Request{Service: service, Tag: position}
+}
+
+// Apply takes a record that has the given index.
+func (c *Commits) Apply(record protocol.Request, index uint64) {
+	c.Cover(record.Tag)
+	for rest := record.Body; len(rest) >= protocol.IDBytes; rest = rest[protocol.IDBytes:] {
+		c.Add(protocol.IDFromBytes([protocol.IDBytes]byte(rest)), index)
+	}
+}
+
+// Records returns them all, for another group.
+func (c *Commits) Records(service string) (records []protocol.Request) {
+	for some := range slices.Chunk(c.entries, commitsPerRecord) {
+		body := make([]byte, 0, len(some)*protocol.IDBytes)
+		for _, e := range some {
+			id := e.id.Bytes()
+			body = append(body, id[:]...)
+		}
+		records = append(records, protocol.Request{Service: service, Body: body})
+	}
+	return records
+}
+
+// CopyForward writes again those whose records are about to be trimmed. A service that is at work has none, since its marks
+// cover a commit long before that one's epoch closes. write returns the index of a record.
+func (c *Commits) CopyForward(service string, keepFrom uint64, write func(protocol.Request) uint64) {
+	var old Commits
+	for _, e := range c.entries {
+		if e.logged < keepFrom {
+			old.entries = append(old.entries, e)
+		}
+	}
+	var indexes []uint64
+	for _, record := range old.Records(service) {
+		indexes = append(indexes, write(record))
+	}
+	if len(indexes) == 0 {
+		return
+	}
+	for i := range c.entries {
+		if e := &c.entries[i]; e.logged < keepFrom {
+			e.logged = indexes[0]
+		}
+	}
+	write(CoverRecord(service, keepFrom-1)) // or a replay before the trim would find each twice
+}
