@@ -8,7 +8,6 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 func TestALentConnectionEndsEachDatabaseTransactionAsTheServerWould(t *testing.T) {
@@ -102,7 +101,6 @@ func TestAHarmlessStatementDoesNotEndTheWork(t *testing.T) {
 		"a syntax error has COMMIT in it": {"BEGIN", insert("a"), "SAVEPOINT a", "SELECT 1/0", "SELECT 1; COMMIT WHEN", "ROLLBACK TO a", insert("c"), "COMMIT"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Fails(t, "lang-250")
 			h := newHosted(t)
 			h.start()
 			h.alike("", script...)

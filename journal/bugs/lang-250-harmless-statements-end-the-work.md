@@ -1,6 +1,6 @@
 # lang-250. Through the agent, two harmless statements abort the transaction
 
-**Open.** It is new since `28b0bb78`. Nothing is applied, and the caller is told so.
+**Fixed.** The store releases the last savepoint before it writes. Before the agent refuses a text for a word such as `COMMIT`, it asks the server whether that parses.
 
 **How it showed.** Two of the proxy's tests failed when they were ported to lent connections.
 

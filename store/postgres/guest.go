@@ -87,8 +87,25 @@ func (g *Guest) Do(query string, args []any, status func() byte, run func(contex
 	if !g.InTransaction() && locks.MatchString(query) {
 		return "", &pgconn.PgError{Severity: "ERROR", Code: noTransaction, Message: "LOCK needs a database transaction: begin one first"}
 	}
+	if checkControl(query) != nil {
+		if err := g.parse(query); sqlState(err) == syntaxError { // so nothing would have run, and the work can go on
+			g.failed = true
+			return "", err
+		}
+	}
 	return "", g.guest.Run(query, func(ctx context.Context, _ *sql.Conn) error {
 		defer func() { g.failed = status() == 'E' }()
 		return run(ctx)
 	}, args...)
+}
+
+const syntaxError = "42601"
+
+// parse always fails. The server parses a whole text before it runs any of it, and runs nothing after an error.
+func (g *Guest) parse(query string) error {
+	const fail = `SELECT 1 / 0; `
+	return g.guest.Run(fail, func(ctx context.Context, conn *sql.Conn) error {
+		_, err := conn.ExecContext(ctx, fail+query)
+		return err
+	})
 }
