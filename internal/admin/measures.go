@@ -91,9 +91,10 @@ func SummariseServices(answers []Answer[Status]) []ServiceSummary {
 	return summaries
 }
 
-// Busy is how long an acceptor's two main threads have worked since it started. Under a light load the
-// link's thread does the protocol's work too.
+// Busy is how long parts of an acceptor have worked since it started. Under a light load the link's threads run
+// the state machine too.
 type Busy struct {
-	Link     time.Duration `json:"link_ns"`
-	Protocol time.Duration `json:"protocol_ns"`
+	Link     time.Duration `json:"link_ns"`     // the busiest of its threads
+	Protocol time.Duration `json:"protocol_ns"` // the state machine's own thread
+	Machine  time.Duration `json:"machine_ns"`  // the state machine, on any thread
 }

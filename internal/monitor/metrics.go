@@ -62,9 +62,10 @@ func (o output) health(s admin.Status) {
 	o.gauge("open_epochs", "Epochs that have not closed, in memory or spilled.", float64(s.OpenEpochs))
 	o.gauge("clients", "Clients connected.", float64(s.Clients))
 	o.histogram("sync_seconds", "How long the log's syncs take.", s.Sync)
-	const busy = "Time that a thread has worked. The group is at its top rate when either works all the time."
+	const busy = "Time that the busiest thread of a kind has worked. The group is at its top rate when either works all the time."
 	o.counter("busy_seconds_total", busy, s.Busy.Link.Seconds(), "thread", "link")
 	o.counter("busy_seconds_total", busy, s.Busy.Protocol.Seconds(), "thread", "protocol")
+	o.counter("state_machine_seconds_total", "Time that the state machine has worked, on any thread. It can use one core at most.", s.Busy.Machine.Seconds())
 	for _, p := range s.Peers {
 		o.gauge("peer_reachable", "1 while another member of its group answers.", bit(p.Reachable), "peer", fmt.Sprint(p.ID))
 		o.gauge("peer_round_trip_seconds", "The round trip to that member.", p.RTT.Seconds(), "peer", fmt.Sprint(p.ID))

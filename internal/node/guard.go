@@ -28,6 +28,7 @@ const (
 // guarding is a node's memory of who is at the other end of each session.
 type guarding struct {
 	keyring     *config.Keyring // nil in the simulator
+	reloads     bool            // it, and not a sibling, keeps the keyring up to date
 	credentials map[transport.Peer]*peerCredential
 	announced   *pki.Trust // to every peer
 
@@ -47,7 +48,7 @@ type peerCredential struct {
 // Guard has [Node.Run] keep the keyring up to date, and end the sessions that it no longer accepts.
 func (n *Node) Guard(k *config.Keyring) {
 	trust, _ := k.Trust()
-	n.guarding = guarding{keyring: k, credentials: map[transport.Peer]*peerCredential{}, announced: trust, own: k.Own(), ownSince: -1}
+	n.guarding = guarding{keyring: k, reloads: true, credentials: map[transport.Peer]*peerCredential{}, announced: trust, own: k.Own(), ownSince: -1}
 }
 
 // InUse lists the credentials at both ends of each session that has been swept.

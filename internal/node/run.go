@@ -36,8 +36,10 @@ func (n *Node) Run(ctx context.Context, addr string, seeds []config.Acceptor, st
 	if n.Reseed != nil {
 		go n.reseedWhenAlone(ctx, loop)
 	}
-	if n.keyring != nil {
+	if n.reloads {
 		go n.reload(ctx, loop)
+	}
+	if n.keyring != nil {
 		go n.guard(ctx, loop)
 	}
 	return &Runner{loop, cancel}, nil

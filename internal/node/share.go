@@ -2,14 +2,16 @@ package node
 
 import (
 	"bytes"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
-// An acceptor has one thread for everybody, so it shares its turns out by credential. In each turn
+// A node has one thread for everybody, so it shares its turns out by credential. In each turn
 // a credential's messages are handled up to an allowance, and the rest wait in its own queue for the
 // next turn, which begins at once. A credential that is alone thus gets the whole thread, and one
 // that floods adds one allowance to each of the others' turns. When its queue is full its sessions
@@ -45,8 +47,7 @@ const (
 
 // An account is what one credential is using of a node.
 type account struct {
-	link     transport.Account
-	openedTo time.Duration // the sessions that it has opened are paid for until then
+	link transport.Account
 
 	work        int  // done and not yet paid for; a large envelope can take several turns' allowance
 	busy        bool // it is in sharing.busy
@@ -61,35 +62,48 @@ type queuedEnvelope struct {
 
 // sharing is a node's accounts.
 type sharing struct {
-	accounts map[string]*account
-	busy     []*account // those with work to pay for, or a queue
+	parties *parties
+	busy    []*account // those with work to pay for, or a queue
+}
+
+// parties is the credentials that use a node or any of its siblings. Their sessions are bounded for all of those together.
+type parties struct {
+	mu       sync.Mutex
+	byName   map[string]*party
 	pruneDue time.Duration
 }
 
+type party struct {
+	transport.Party
+	openedTo time.Duration // the sessions that it has opened are paid for until then
+	accounts map[*sharing]*account
+}
+
 // open returns the account for a credential's new session, or nil if it may not have another now.
-// The node has so many sessions in all, with the new one.
+// The node and its siblings have so many sessions in all, with the new one.
 func (sh *sharing) open(now time.Duration, credential string, all int) *account {
-	if now >= sh.pruneDue {
-		sh.pruneDue = now + pruneInterval
-		for name, a := range sh.accounts {
-			if a.link.Sessions() == 0 && !a.busy && a.openedTo <= now {
-				delete(sh.accounts, name)
-			}
-		}
+	ps := sh.parties
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if now >= ps.pruneDue {
+		ps.pruneDue = now + pruneInterval
+		maps.DeleteFunc(ps.byName, func(_ string, p *party) bool { return p.Sessions() == 0 && p.openedTo+time.Second <= now })
 	}
-	a := sh.accounts[credential]
-	if a == nil {
-		a = new(account)
-		sh.accounts[credential] = a
+	p := ps.byName[credential]
+	if p == nil {
+		p = &party{accounts: map[*sharing]*account{}}
+		ps.byName[credential] = p
 	}
-	if a.link.Sessions() >= maxSessions || a.openedTo-now >= maxSessions*sessionInterval {
+	if p.Sessions() >= maxSessions || p.openedTo-now >= maxSessions*sessionInterval {
 		return nil
 	}
-	if all > full || all > crowded && a.link.Sessions() >= fewSessions {
+	if all > full || all > crowded && p.Sessions() >= fewSessions {
 		return nil
 	}
-	a.openedTo = max(a.openedTo, now) + sessionInterval
-	return a
+	if p.openedTo = max(p.openedTo, now) + sessionInterval; p.accounts[sh] == nil {
+		p.accounts[sh] = &account{link: transport.Account{Party: &p.Party}}
+	}
+	return p.accounts[sh]
 }
 
 // share handles an envelope now if its sender's allowance has room, and otherwise queues it.

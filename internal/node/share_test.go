@@ -313,3 +313,18 @@ func TestCredentialsWithinTheirSharesLeaveRoomForAnothersSession(t *testing.T) {
 		t.Errorf("%d sessions, of which %d the other credential's", len(h.present), len(other.peers))
 	}
 }
+
+func TestSiblingsShareACredentialsLimitOnSessions(t *testing.T) {
+	cfg := transport.Config{Handshaker: saysWho(""), Listen: true}
+	first := New(cfg)
+	nodes, opened := []*Node{first, first.Sibling(cfg)}, map[*account]int{}
+	for i := range 2 * maxSessions {
+		opened[nodes[i%2].open(0, "greedy", 1)]++
+	}
+	if refused := opened[nil]; refused != maxSessions || len(opened) != 1+len(nodes) {
+		t.Errorf("%d sessions were refused, want %d, and the rest have %d accounts, want one in each node", refused, maxSessions, len(opened)-1)
+	}
+	if nodes[1].open(0, "other", 1) == nil {
+		t.Error("another credential was refused")
+	}
+}

@@ -11,8 +11,8 @@ type Time = time.Duration
 // Never is the time of something that is not scheduled.
 const Never Time = math.MaxInt64
 
-// A Peer names one session with another process. It is never 0, and is not used again for four
-// billion sessions.
+// A Peer names one session with another process. It is never 0, and is not used again for 250
+// million sessions.
 type Peer uint32
 
 // A Role is what a peer's credential allows it to be.

@@ -101,7 +101,7 @@ func (g *group) start(i int) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if err := server.Run(ctx, m.profile, server.Options{FS: fs, Split: splitNowAndThen, Logger: slog.New(slog.NewTextHandler(&m.log, nil))}); err != nil {
+		if err := server.Run(ctx, m.profile, server.Options{FS: fs, Shards: shardsOf(i), Logger: slog.New(slog.NewTextHandler(&m.log, nil))}); err != nil {
 			g.Errorf("acceptor %d: %v", i, err)
 		}
 	}()
@@ -116,8 +116,8 @@ func (g *group) start(i int) {
 	})
 }
 
-// splitNowAndThen makes every test cover an acceptor on one thread, on two, and passing between them.
-func splitNowAndThen() bool { return time.Now().UnixMilli()/20%2 == 0 }
+// shardsOf makes every test cover acceptors whose links have several sockets, and one that has a single one.
+func shardsOf(member int) int { return []int{4, 1, 2}[member%3] }
 
 func withSkew(ctx context.Context, seconds *atomic.Int64) context.Context {
 	return transport.WithEnv(ctx, transport.Env{WallClock: func() time.Time { return time.Unix(time.Now().Unix()+seconds.Load(), 0) }})

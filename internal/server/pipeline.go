@@ -1,25 +1,24 @@
 package server
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// An acceptor's work has two halves of about the same size. The link's half is to read, decrypt and
-// decode packets, and to encode, encrypt and send them. The other is the state machine. While there is
-// little to do one thread does both, since waking a second costs more than it saves. Under load the
-// state machine moves to a thread of its own, and the two halves pass each other batches of messages.
+// An acceptor has one state machine, and its link has several shards, which read, decrypt and decode packets, and encode,
+// encrypt and send them. The machine works in rounds. Each takes all that the shards and the disk have for it, and leaves
+// its messages with the shards.
 //
-// The state machine cannot tell the difference. It still gets one call at a time, in the same order, and
-// its messages take a little longer. journal/several-cores.md has the measurements.
+// Whoever has news for an idle machine runs the round itself, since waking another thread takes longer than most rounds do.
+// If news keeps coming, it leaves the rounds to the machine's own goroutine, which runs them until there is none. So
+// a quiet acceptor answers on the thread that a packet woke, and a busy one's machine has a thread to itself.
+// journal/link-shards.md has the measurements.
 
-// maxQueuedTurns is how many of the link's turns may wait for the state machine. Then the link waits too,
-// so that peers see an overload as they would with one thread. Package node gives each credential an
-// allowance in each turn, so this also bounds what a flood can put ahead of everybody else.
-const maxQueuedTurns = 4
+// borrowFor is how long a shard or the disk goes on running rounds. Its own work waits meanwhile.
+const borrowFor = 100 * time.Microsecond
 
 // A machine is the part of an [acceptor.Acceptor] that a pipeline drives.
 type machine interface {
@@ -30,326 +29,181 @@ type machine interface {
 	Dials(protocol.AcceptorID) bool
 }
 
-// A link is the part of a [transport.Loop] that a pipeline uses.
-type link interface {
-	Now() time.Duration
-	Worked() time.Duration
-	Turn(func(now time.Duration))
-	Wake()
-}
-
-// A pipeline stands between a node and its state machine. To the node it is the machine, and unless
-// they say otherwise its methods are called in the link's turns.
+// A pipeline stands between the shards and the state machine.
 type pipeline struct {
+	now    func() time.Duration
+	shards []*shard // the first keeps the machine's timer
+
+	// Whoever uses the machine or net holds owner. It is taken before mu.
+	owner     sync.Mutex
 	machine   machine
-	afterTick func()     // runs on whichever thread has the machine
-	net       machineNet // what the machine has as its network
-	link      link       // nil until start
-	wantSplit func(now, worked time.Duration) bool
+	afterTick func()
+	net       machineNet
 
-	// Only the link's turns use these.
-	collected []input // in this turn
-	tickOwed  bool    // the machine must tick, even if nothing was collected
-	drained   []output
-	layout    protocol.Layout
-	gauges    gauges
-	waited    time.Duration // for the machine, in all
+	handedOver chan struct{} // to the machine's own goroutine
+	thread     sync.WaitGroup
 
-	// While the pipeline is split, whoever uses the machine or net holds this. It is taken before mu.
-	owner sync.Mutex
+	// How long the machine has worked in all, and how long its own goroutine has.
+	worked, threadWorked atomic.Int64
 
-	mu       sync.Mutex
-	hasWork  sync.Cond
-	hasRoom  sync.Cond
-	split    bool // changed only by the link's turns, with owner held too
-	stopped  bool
-	queue    []batch
-	reusable [][]input
-	synced   uint64 // an index that the machine has yet to hear of, or 0
-	result   result
-	worked   time.Duration // by the machine's own thread, in all
-
-	thread sync.WaitGroup
-}
-
-// An input is a message, or else news of a session.
-type input struct {
-	from    protocol.Peer
-	message protocol.Message
-	news    func(now protocol.Time)
-}
-
-// A batch is what one of the link's turns has for the machine.
-type batch struct {
-	inputs   []input
-	readings readings // nil if the last readings are still current
-}
-
-// A result is what the machine's thread has for the link.
-type result struct {
-	outputs []output
-	next    protocol.Time
+	mu      sync.Mutex
+	hasRoom sync.Cond
+	news    bool   // since the last round began
+	running bool   // somebody is running rounds, and will see to any news
+	synced  uint64 // an index that the machine has yet to hear of, or 0
+	stopped bool
+	next    protocol.Time // when the machine must tick
+	armed   protocol.Time // when the first shard will next look at that
 	layout  protocol.Layout
 }
 
-func newPipeline(wantSplit func(now, worked time.Duration) bool) *pipeline {
-	p := &pipeline{wantSplit: wantSplit, gauges: gauges{peers: map[protocol.Peer]struct{}{}}}
-	p.hasWork.L, p.hasRoom.L = &p.mu, &p.mu
+func newPipeline() *pipeline {
+	p := &pipeline{net: machineNet{routes: map[protocol.Peer]*route{}}, handedOver: make(chan struct{}, 1), running: true}
+	p.hasRoom.L = &p.mu
 	return p
 }
 
-// network takes the node, and returns what the machine must use in its place.
-func (p *pipeline) network(node protocol.Network) protocol.Network {
-	p.net.node = node
-	return &p.net
-}
-
-// attach gives the pipeline the machine that was made with its network.
+// attach gives the pipeline the machine that was made with its network. afterTick runs at the end of each round.
 func (p *pipeline) attach(m machine, afterTick func()) {
 	p.machine, p.afterTick, p.layout = m, afterTick, m.Layout()
 }
 
-// start lets the pipeline split. It is called outside the link's turns, before tellSynced.
-func (p *pipeline) start(l link) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.link = l
-	p.thread.Go(p.runMachine)
-}
-
-// stop is called once the link has taken its last turn. What is still queued is dropped, as in a crash.
-func (p *pipeline) stop() {
-	p.mu.Lock()
-	p.stopped = true
-	p.mu.Unlock()
-	p.hasWork.Signal()
-	p.thread.Wait()
-}
-
-// Connected implements [protocol.Machine].
-func (p *pipeline) Connected(now protocol.Time, peer protocol.Peer, who protocol.Identity) {
-	p.gauges.peers[peer] = struct{}{}
-	p.tell(now, func(now protocol.Time) { p.machine.Connected(now, peer, who) })
-}
-
-// Disconnected implements [protocol.Machine].
-func (p *pipeline) Disconnected(now protocol.Time, peer protocol.Peer) {
-	delete(p.gauges.peers, peer)
-	p.tell(now, func(now protocol.Time) { p.machine.Disconnected(now, peer) })
-}
-
-// Suspected implements [protocol.Machine].
-func (p *pipeline) Suspected(now protocol.Time, peer protocol.Peer, suspect bool) {
-	p.tell(now, func(now protocol.Time) { p.machine.Suspected(now, peer, suspect) })
-}
-
-func (p *pipeline) tell(now protocol.Time, news func(protocol.Time)) {
-	if p.split {
-		p.collected = append(p.collected, input{news: news})
-	} else {
-		news(now)
-	}
-}
-
-// Receive implements [protocol.Machine].
-func (p *pipeline) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
-	if p.split {
-		p.collected = append(p.collected, input{from: from, message: m})
-	} else {
-		p.machine.Receive(now, from, m)
-	}
-}
-
-// Tick implements [protocol.Machine].
-func (p *pipeline) Tick(now protocol.Time) (next protocol.Time) {
-	if link, machine, started := p.busy(); started && p.wantSplit(now, link+machine) != p.split {
-		if p.split {
-			p.rejoin()
-			now = p.link.Now()
-		} else {
-			p.divide()
-		}
-	}
-	if p.split {
-		return p.exchange(now)
-	}
-	next = p.machine.Tick(now)
-	p.afterTick()
-	p.layout = p.machine.Layout()
-	return next
-}
-
-// busy returns how long each thread has worked, in all. While the pipeline is joined, the link's does everything.
-func (p *pipeline) busy() (link, machine time.Duration, started bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.link == nil {
-		return 0, 0, false
-	}
-	return p.link.Worked() - p.waited, p.worked, true
-}
-
-// exchange gives the machine's thread what this turn has collected, and sends what that has produced.
-func (p *pipeline) exchange(now protocol.Time) (next protocol.Time) {
-	b := batch{inputs: p.collected, readings: p.gauges.read(now, p.net.node)}
-	p.mu.Lock()
-	handed := len(b.inputs) > 0 || b.readings != nil || p.tickOwed || p.result.next <= now
-	if handed {
-		for len(p.queue) >= maxQueuedTurns {
-			began := p.link.Now()
-			p.hasRoom.Wait()
-			p.waited += p.link.Now() - began
-		}
-		p.queue, p.collected, p.tickOwed = append(p.queue, b), nil, false
-		p.result.next = protocol.Never // until the machine has ticked again, and woken the link
-		if last := len(p.reusable) - 1; last >= 0 {
-			p.collected, p.reusable = p.reusable[last], p.reusable[:last]
-		}
-	}
-	r := p.result
-	p.result.outputs = p.drained
-	p.mu.Unlock()
-	if handed {
-		p.hasWork.Signal()
-	}
-	p.layout, p.drained = r.layout, send(p.net.node, r.outputs)
-	return r.next
-}
-
-// runMachine is the machine's own thread. It sleeps unless the pipeline is split.
-func (p *pipeline) runMachine() {
-	for p.awaitWork() {
-		p.owner.Lock()
-		p.runBatch()
-		p.owner.Unlock()
-		p.link.Wake()
-	}
-}
-
-func (p *pipeline) awaitWork() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for len(p.queue) == 0 && p.synced == 0 && !p.stopped {
-		p.hasWork.Wait()
-	}
-	return !p.stopped
-}
-
-// runBatch gives the machine the oldest batch, if there is one, and any news from the disk.
-func (p *pipeline) runBatch() {
-	if !p.split {
-		return // rejoin has done it
-	}
-	var b batch
-	p.mu.Lock()
-	if len(p.queue) > 0 {
-		b = p.queue[0]
-		p.queue = slices.Delete(p.queue, 0, 1)
-	}
-	synced := p.synced
-	p.synced = 0
-	p.mu.Unlock()
-	p.hasRoom.Signal()
-
-	now := p.link.Now()
-	p.feed(now, b, synced)
-	next := p.machine.Tick(now)
-	p.afterTick()
-	clear(b.inputs)
-
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.result = result{p.net.moveOutputs(p.result.outputs), next, p.machine.Layout()}
-	p.worked += p.link.Now() - now
-	if b.inputs != nil {
-		p.reusable = append(p.reusable, b.inputs[:0])
-	}
-}
-
-func (p *pipeline) feed(now protocol.Time, b batch, synced uint64) {
-	if b.readings != nil {
-		p.net.readings = b.readings
-	}
-	if synced != 0 {
-		p.machine.Synced(now, synced)
-	}
-	for _, in := range b.inputs {
-		if in.news != nil {
-			in.news(now)
-		} else {
-			p.machine.Receive(now, in.from, in.message)
-		}
-	}
-}
-
-// divide gives the machine to its own thread.
-func (p *pipeline) divide() {
-	p.owner.Lock()
-	defer p.owner.Unlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.split, p.net.deferred, p.tickOwed, p.gauges.due = true, true, true, 0
-	p.result.layout = p.machine.Layout()
-}
-
-// rejoin takes the machine back, and finishes in order whatever was on its way in either direction.
-func (p *pipeline) rejoin() {
-	p.owner.Lock()
-	defer p.owner.Unlock()
-	p.mu.Lock()
-	queue, synced, outputs := append(p.queue, batch{inputs: p.collected}), p.synced, p.result.outputs
-	p.split, p.queue, p.synced, p.result.outputs = false, nil, 0, nil
-	p.mu.Unlock()
-
-	send(p.net.node, p.net.moveOutputs(outputs))
-	p.net.deferred, p.collected = false, nil
-	for _, b := range queue {
-		p.feed(p.link.Now(), b, synced)
-		synced = 0
-	}
-}
-
-// tellSynced passes on the result of a sync. It is called outside the link's turns.
-func (p *pipeline) tellSynced(index uint64) {
-	if p.queueSynced(index) {
-		return
-	}
-	p.link.Turn(func(now time.Duration) {
-		if !p.queueSynced(index) {
-			p.machine.Synced(now, index)
+// start begins the rounds, once every shard has its link.
+func (p *pipeline) start() {
+	p.handedOver <- struct{}{}
+	p.thread.Go(func() {
+		for range p.handedOver {
+			for more := true; more; {
+				var owed shardSet
+				began := p.now()
+				owed, more = p.round()
+				p.alert(owed, link.Wake)
+				p.threadWorked.Add(int64(p.now() - began))
+			}
 		}
 	})
 }
 
-// queueSynced reports false if the pipeline is not split.
-func (p *pipeline) queueSynced(index uint64) bool {
+// stop is called once the shards have taken their last turns, and the disk has told of its last sync. What is still
+// queued is dropped, as in a crash.
+func (p *pipeline) stop() {
+	p.mu.Lock()
+	p.stopped = true
+	p.mu.Unlock()
+	p.hasRoom.Broadcast()
+	close(p.handedOver)
+	p.thread.Wait()
+}
+
+// A shardSet has bit i for the i-th shard.
+type shardSet uint32
+
+func (p *pipeline) alert(set shardSet, how func(link)) {
+	for _, s := range p.shards {
+		if set&s.bit != 0 {
+			how(s.link)
+		}
+	}
+}
+
+// claim notes that there is news, and reports whether the caller must run it. It is called with mu held.
+func (p *pipeline) claim() bool {
+	idle := !p.running
+	p.news, p.running = true, true
+	return idle
+}
+
+// run follows a claim. own is the caller's shard, if it has one, which will collect its messages unprompted.
+func (p *pipeline) run(own shardSet) {
+	for began := p.now(); p.now()-began < borrowFor; {
+		owed, more := p.round()
+		if !more {
+			p.alert(owed&^own, link.Help) // not before: a shard's turn may wait for the machine
+			return
+		}
+		p.alert(owed&^own, link.Wake)
+	}
+	p.handedOver <- struct{}{}
+}
+
+// round returns the shards that now need a turn, and whether the caller must see to another round.
+func (p *pipeline) round() (owed shardSet, more bool) {
+	p.owner.Lock()
+	defer p.owner.Unlock()
+	p.mu.Lock()
+	for _, s := range p.shards {
+		s.fed, s.inputs = s.inputs, s.fed
+	}
+	synced := p.synced
+	p.synced, p.news, p.next = 0, false, protocol.Never
+	p.mu.Unlock()
+	p.hasRoom.Broadcast()
+
+	now := p.now()
+	if synced != 0 {
+		p.machine.Synced(now, synced)
+	}
+	for _, s := range p.shards {
+		for _, in := range s.fed {
+			if in.news != nil {
+				in.news(now)
+			} else {
+				p.machine.Receive(now, in.from, in.message)
+			}
+		}
+		s.fed = emptied(s.fed)
+	}
+	next := p.machine.Tick(now)
+	p.afterTick()
+	layout := p.machine.Layout()
+	p.worked.Add(int64(p.now() - now))
+
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.split {
-		p.synced = max(p.synced, index)
-		p.hasWork.Signal()
+	for _, s := range p.shards {
+		if len(s.produced) > 0 {
+			if len(s.outputs) == 0 { // or else it has been told already
+				owed |= s.bit
+			}
+			s.outputs, s.produced = moved(s.outputs, s.produced)
+		}
 	}
-	return p.split
+	if next < p.armed {
+		owed, p.armed = owed|p.shards[0].bit, next
+	}
+	p.next, p.layout, p.running = next, layout, p.news && !p.stopped
+	return owed, p.running
 }
 
-// exclusive runs f with both the link and the machine standing still. It is for rare requests.
-func (p *pipeline) exclusive(now protocol.Time, f func(now protocol.Time)) {
-	p.owner.Lock()
-	defer p.owner.Unlock()
-	if p.split {
-		now = p.link.Now() // the machine may have seen a later time than this turn's
+// moved returns to with from's items added, and an empty slice to fill next.
+func moved[T any](to, from []T) (full, empty []T) {
+	if len(to) == 0 {
+		return from, to
 	}
-	f(now)
-	p.tickOwed = true
+	to = append(to, from...)
+	return to, emptied(from)
 }
 
-// Layout, ID and Dials are what the node needs in order to keep sessions with the other acceptors.
+func emptied[T any](items []T) []T {
+	clear(items)
+	return items[:0]
+}
 
-func (p *pipeline) Layout() protocol.Layout { return p.layout }
-func (p *pipeline) ID() protocol.AcceptorID { return p.machine.ID() } // it never changes
+// tellSynced passes on the result of a sync.
+func (p *pipeline) tellSynced(index uint64) {
+	p.mu.Lock()
+	p.synced = max(p.synced, index)
+	mine := p.claim()
+	p.mu.Unlock()
+	if mine {
+		p.run(0)
+	}
+}
 
-func (p *pipeline) Dials(other protocol.AcceptorID) bool {
+// exclusive runs f between two rounds. It is for rare requests, and is called in the first shard's turns.
+func (p *pipeline) exclusive(f func(now protocol.Time)) {
 	p.owner.Lock()
 	defer p.owner.Unlock()
-	return p.machine.Dials(other)
+	f(p.now())
+	p.shards[0].tell(func(protocol.Time) {}) // so that a round follows
 }

@@ -2,6 +2,8 @@ package server
 
 import (
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -55,163 +57,242 @@ func (e *echo) Tick(now protocol.Time) protocol.Time {
 	return e.due
 }
 
-func (e *echo) Layout() protocol.Layout { return protocol.Layout{} }
+func (e *echo) Layout() protocol.Layout                                   { return protocol.Layout{} }
+func (e *echo) Connected(protocol.Time, protocol.Peer, protocol.Identity) {}
+func (e *echo) Disconnected(protocol.Time, protocol.Peer)                 {}
 
-// A testLink takes a turn when it is told to, and keeps what is sent.
+// A testLink is a shard's node and loop. It takes a turn when it is told to, and keeps what is sent.
 type testLink struct {
-	protocol.Network
 	turn   sync.Mutex
-	origin time.Time
 	woken  atomic.Bool
-	pipe   *pipeline
+	shard  *shard
+	peer   protocol.Peer // its only one
+	behind time.Duration
 	next   protocol.Time
 	sent   []output
 }
 
-func (l *testLink) Now() time.Duration    { return time.Since(l.origin) }
-func (l *testLink) Worked() time.Duration { return 0 }
-func (l *testLink) Wake()                 { l.woken.Store(true) }
+func (l *testLink) Wake() { l.woken.Store(true) }
+func (l *testLink) Help() { l.Wake() }
+
+func (l *testLink) Send(to protocol.Peer, m protocol.Message)         { l.sent = append(l.sent, output{to, m}) }
+func (l *testLink) RoundTrip(protocol.Peer) time.Duration             { return 0 }
+func (l *testLink) Distance(protocol.Peer) time.Duration              { return 0 }
+func (l *testLink) Behind(protocol.Time, protocol.Peer) time.Duration { return l.behind }
 
 func (l *testLink) Turn(f func(time.Duration)) {
 	l.turn.Lock()
 	defer l.turn.Unlock()
 	l.woken.Store(false)
-	f(l.Now())
-	l.next = l.pipe.Tick(l.Now())
+	f(l.shard.pipe.now())
+	l.next = l.shard.Tick(l.shard.pipe.now())
 }
 
-func (l *testLink) Send(to protocol.Peer, m protocol.Message) { l.sent = append(l.sent, output{to, m}) }
+func (l *testLink) ping(now time.Duration) { l.shard.Receive(now, l.peer, protocol.Ping{}) }
+
+type testLinks []*testLink
 
 // settle takes turns for as long as the machine asks for them. It is called in a bubble.
-func (l *testLink) settle() {
-	for synctest.Wait(); l.woken.Load(); synctest.Wait() {
-		l.Turn(func(time.Duration) {})
+func (all testLinks) settle() {
+	for {
+		synctest.Wait()
+		i := slices.IndexFunc(all, func(l *testLink) bool { return l.woken.Load() })
+		if i < 0 {
+			return
+		}
+		all[i].Turn(func(time.Duration) {})
 	}
 }
 
-func startPipeline(t *testing.T, split func() bool) (*testLink, *echo) {
-	p := newPipeline(func(_, _ time.Duration) bool { return split() })
-	l := &testLink{origin: time.Now(), pipe: p}
-	e := &echo{t: t, net: p.network(l), due: protocol.Never}
+func startPipeline(t *testing.T) (*pipeline, testLinks, *echo) {
+	p, origin := newPipeline(), time.Now()
+	p.now = func() time.Duration { return time.Since(origin) }
+	e := &echo{t: t, net: &p.net, due: protocol.Never}
 	p.attach(e, func() {})
-	p.start(l)
+	all := testLinks{{peer: 1}, {peer: 2}, {peer: 3}}
+	for _, l := range all {
+		l.shard = p.addShard(l)
+		l.shard.link = l
+	}
+	p.start()
 	t.Cleanup(p.stop)
-	l.Turn(func(time.Duration) {})
-	return l, e
+	for _, l := range all {
+		l.Turn(func(now time.Duration) { l.shard.Connected(now, l.peer, protocol.Identity{}) })
+	}
+	return p, all, e
 }
 
-func TestAPipelineKeepsEveryCallInOrderAsItSplitsAndJoins(t *testing.T) {
+func TestAPipelineKeepsEachShardsCallsInOrderWhoeverRunsTheMachine(t *testing.T) {
 	const calls, syncs = 50_000, 2000
-	split, done := true, false
-	l, e := startPipeline(t, func() bool {
-		split = split != (rand.IntN(16) == 0)
-		return split && !done
-	})
-	var syncer sync.WaitGroup
-	syncer.Go(func() {
+	p, all, e := startPipeline(t)
+	var threads sync.WaitGroup
+	threads.Go(func() {
 		for index := range uint64(syncs) {
-			l.pipe.tellSynced(index + 1)
+			p.tellSynced(index + 1)
 		}
 	})
-	for n := protocol.Peer(0); n < calls; {
-		l.Turn(func(now time.Duration) {
-			for end := min(n+rand.N[protocol.Peer](8), calls); n < end; n++ {
-				if n%7 == 0 {
-					l.pipe.Suspected(now, n, true)
-				} else {
-					l.pipe.Receive(now, n, protocol.Phase2b{})
+	call := func(n int) protocol.Message {
+		if n%7 == 0 {
+			return protocol.Ping{}
+		}
+		return protocol.Phase2b{Ballot: protocol.Ballot{Round: uint32(n)}}
+	}
+	for _, l := range all {
+		threads.Go(func() {
+			for n := 0; len(l.sent) < calls; runtime.Gosched() {
+				if n == calls && !l.woken.Load() {
+					continue // for ever, if a wake-up is lost
 				}
-			}
-			if n%100 == 0 {
-				l.pipe.exclusive(now, e.note)
+				l.Turn(func(now time.Duration) {
+					for end := min(n+rand.N(8), calls); n < end; n++ {
+						if n%7 == 0 {
+							l.shard.Suspected(now, l.peer, true)
+						} else {
+							l.shard.Receive(now, l.peer, call(n))
+						}
+					}
+					if n%100 == 0 && l == all[0] {
+						p.exclusive(e.note)
+					}
+				})
 			}
 		})
 	}
-	syncer.Wait()
-	l.Turn(func(time.Duration) { done = true })
-	if len(l.sent) != calls || e.synced != syncs {
-		t.Fatalf("%d of %d calls were answered, and the machine heard of sync %d of %d", len(l.sent), calls, e.synced, syncs)
+	threads.Wait()
+	for running := true; running; runtime.Gosched() {
+		p.mu.Lock()
+		running = p.running
+		p.mu.Unlock()
 	}
-	for i, o := range l.sent {
-		if o.to != protocol.Peer(i) {
-			t.Fatalf("answer %d is to call %d", i, o.to)
+	if e.synced != syncs {
+		t.Errorf("the machine heard of sync %d of %d", e.synced, syncs)
+	}
+	for _, l := range all {
+		for i, o := range l.sent {
+			if o != (output{l.peer, call(i)}) {
+				t.Fatalf("answer %d to peer %d is %v", i, l.peer, o)
+			}
 		}
 	}
 }
 
-func TestASplitPipelineNeedsNoTrafficToFinishItsWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, e := startPipeline(t, func() bool { return true })
-		l.Turn(func(now time.Duration) {
-			l.pipe.Receive(now, 1, protocol.Ping{})
-			l.pipe.exclusive(now, func(now time.Duration) { e.due = now + time.Millisecond })
+// occupy keeps the machine at work on one link's message until the function that it returns is called.
+func (e *echo) occupy(l *testLink) (release func()) {
+	e.hold = make(chan struct{})
+	go l.Turn(l.ping)
+	synctest.Wait()
+	return func() { close(e.hold) }
+}
+
+func TestAPipelineNeedsNoTrafficToFinishItsWork(t *testing.T) {
+	for _, round := range []time.Duration{0, borrowFor} { // after the longer, the machine's own goroutine takes over
+		synctest.Test(t, func(t *testing.T) {
+			p, all, e := startPipeline(t)
+			all.settle()
+			e.due = p.now() + time.Millisecond
+			release := e.occupy(all[1])
+			all[2].Turn(all[2].ping)
+			p.tellSynced(3)
+			time.Sleep(round)
+			release()
+			if all.settle(); len(all[1].sent) != 1 || len(all[2].sent) != 1 || e.synced != 3 || all[0].next != e.due {
+				t.Fatalf("%d and %d messages were sent, sync %d was heard of, and the next turn is at %v for a timer at %v", len(all[1].sent), len(all[2].sent), e.synced, all[0].next, e.due)
+			}
+			time.Sleep(all[0].next - p.now())
+			all[0].Turn(func(time.Duration) {})
+			if all.settle(); !e.fired {
+				t.Error("the timer did not fire")
+			}
 		})
-		l.pipe.tellSynced(3)
-		l.settle()
-		if len(l.sent) != 1 || e.synced != 3 || l.next != e.due {
-			t.Fatalf("%d messages were sent, sync %d was heard of, and the next turn is at %v for a timer at %v", len(l.sent), e.synced, l.next, e.due)
-		}
-		time.Sleep(l.next - l.Now())
-		l.Turn(func(time.Duration) {})
-		if l.settle(); !e.fired {
-			t.Error("the timer did not fire")
+	}
+}
+
+func TestAnOperatorsRequestIsFollowedByARound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, all, e := startPipeline(t)
+		all.settle()
+		all[0].Turn(func(time.Duration) {
+			p.exclusive(func(now time.Duration) {
+				e.due = now + time.Millisecond
+				e.net.Send(all[1].peer, protocol.Ping{})
+			})
+		})
+		if all.settle(); len(all[1].sent) != 1 || all[0].next != e.due {
+			t.Errorf("%d messages were sent, and the next turn is at %v for a timer at %v", len(all[1].sent), all[0].next, e.due)
 		}
 	})
 }
 
-func TestTheLinkWaitsForAMachineThatFallsBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, e := startPipeline(t, func() bool { return true })
-		l.settle()
-		e.hold = make(chan struct{})
-		var turns atomic.Int32
-		go func() {
-			for range 3 * maxQueuedTurns {
-				l.Turn(func(now time.Duration) { l.pipe.Receive(now, 1, protocol.Ping{}) })
-				turns.Add(1)
+func TestAShardWaitsForAMachineThatFallsBehind(t *testing.T) {
+	const fit, turns = 4, 12
+	for _, each := range []struct {
+		messages int
+		time     time.Duration
+	}{{maxQueuedInputs / fit, 0}, {1, maxInputWait / fit}} {
+		synctest.Test(t, func(t *testing.T) {
+			_, all, e := startPipeline(t)
+			all.settle()
+			release, l := e.occupy(all[1]), all[2]
+			var taken atomic.Int32
+			go func() {
+				for range turns {
+					l.Turn(func(now time.Duration) {
+						for range each.messages {
+							l.ping(now)
+						}
+					})
+					taken.Add(1)
+					time.Sleep(each.time)
+				}
+			}()
+			if time.Sleep(time.Second); taken.Load() != fit {
+				t.Errorf("%+v: the shard took %d turns, want %d", each, taken.Load(), fit)
 			}
-		}()
-		if synctest.Wait(); turns.Load() != 1+maxQueuedTurns {
-			t.Errorf("the link took %d turns, want one that the machine is working on and %d that wait", turns.Load(), maxQueuedTurns)
+			release()
+			time.Sleep(time.Second)
+			if all.settle(); len(l.sent) != turns*each.messages {
+				t.Errorf("%d of %d messages were answered", len(l.sent), turns*each.messages)
+			}
+		})
+	}
+}
+
+func TestTheMachineSeesASessionsQueueComeAndGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, all, e := startPipeline(t)
+		all.settle()
+		l := all[1]
+		for _, l.behind = range []time.Duration{50 * time.Millisecond, 20 * time.Millisecond, 0, time.Second} {
+			l.Turn(func(now time.Duration) { l.shard.measure(now, l.peer) })
+			if got := e.net.Behind(0, l.peer); got != l.behind {
+				t.Errorf("the session is %v behind, and the machine sees %v", l.behind, got)
+			}
 		}
-		close(e.hold)
-		if l.settle(); len(l.sent) != 3*maxQueuedTurns {
-			t.Errorf("%d of %d messages were answered", len(l.sent), 3*maxQueuedTurns)
+		l.Turn(func(now time.Duration) { l.shard.Disconnected(now, l.peer) })
+		if got := e.net.Behind(0, l.peer); got != 0 {
+			t.Errorf("a session that is over is %v behind", got)
 		}
 	})
+}
+
+// produce returns what waits for a shard once the machine has sent a message.
+func produce(m protocol.Message) []output {
+	s := new(shard)
+	(&machineNet{routes: map[protocol.Peer]*route{1: {shard: s}}}).Send(1, m)
+	return s.produced
 }
 
 func TestAMessageThatWaitsForTheLinkDoesNotChangeWithTheMachine(t *testing.T) {
-	n := machineNet{deferred: true}
 	floors := []protocol.Epoch{{Series: 1, Number: 5}}
-	n.Send(1, protocol.Floors{Below: floors})
+	waiting := produce(protocol.Floors{Below: floors})
 	floors[0].Number++
-	if got := n.outputs[0].message.(protocol.Floors).Below[0].Number; got != 5 {
+	if got := waiting[0].message.(protocol.Floors).Below[0].Number; got != 5 {
 		t.Errorf("the message says %d, and said 5 when it was sent", got)
 	}
 }
 
 func TestAMessageThatNoPeerCouldReadIsDropped(t *testing.T) {
-	n := machineNet{deferred: true}
-	n.Send(1, protocol.Inquiry{Service: strings.Repeat("x", protocol.MaxNameBytes+1)})
-	if len(n.outputs) != 0 {
-		t.Errorf("it kept %v", n.outputs)
-	}
-}
-
-func TestThePipelineSplitsOnlyUnderLoad(t *testing.T) {
-	m := loadMeter{threads: leastThreadsToSplit}
-	var now, worked time.Duration
-	for i, window := range []struct {
-		percent time.Duration
-		split   bool
-	}{{10, false}, {80, false}, {95, true}, {80, true}, {150, true}, {60, false}, {80, false}} {
-		now, worked = now+loadWindow, worked+loadWindow*window.percent/100
-		if got := m.wantSplit(now, worked); got != window.split {
-			t.Errorf("window %d, %d%% busy: split is %v", i, int(window.percent), got)
-		}
-	}
-	if small := (loadMeter{threads: leastThreadsToSplit - 1}); small.wantSplit(loadWindow, loadWindow) {
-		t.Error("it split with too few threads")
+	if waiting := produce(protocol.Inquiry{Service: strings.Repeat("x", protocol.MaxNameBytes+1)}); len(waiting) != 0 {
+		t.Errorf("it kept %v", waiting)
 	}
 }

@@ -95,7 +95,7 @@ func measureRate(b *testing.B, inFlight int) {
 	b.ReportMetric(float64(failed), "failed")
 	status := must(admin.NewClient(must(config.Load(folder.Admin())))).Status(ctx)[0].View
 	b.ReportMetric(100*status.Busy.Link.Seconds()/b.Elapsed().Seconds(), "link-busy-%")
-	b.ReportMetric(100*status.Busy.Protocol.Seconds()/b.Elapsed().Seconds(), "protocol-busy-%")
+	b.ReportMetric(100*status.Busy.Machine.Seconds()/b.Elapsed().Seconds(), "protocol-busy-%")
 }
 
 func lossy(ctx context.Context) context.Context {

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/keelwright/keelwright/internal/node"
 )
 
 // state is the current incarnation, or why there is none.
 type state struct {
 	incarnation *Incarnation
-	runner      *node.Runner
+	links       links
 	pipe        *pipeline
 	ended       <-chan struct{}
 	failure     error
@@ -62,8 +60,8 @@ func inTurn[T any](ctx context.Context, st *state, f func(now time.Duration, b *
 		return result, st.failure
 	}
 	done := make(chan T, 1)
-	st.runner.Do(func(now time.Duration) {
-		st.pipe.exclusive(now, func(now time.Duration) { done <- f(now, st.incarnation) })
+	st.links[0].Do(func(time.Duration) {
+		st.pipe.exclusive(func(now time.Duration) { done <- f(now, st.incarnation) })
 	})
 	return await(ctx, st, done)
 }

@@ -110,8 +110,8 @@ func (s *server) Trust(ctx context.Context) (admin.Trust, error) {
 	if err != nil {
 		return admin.Trust{}, err
 	}
-	inUse, err := inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Incarnation) []pki.Credential { return b.InUse() })
-	inUse = append(inUse, s.keyring.Own())
+	byLink, err := inEachLink(ctx, s.state.Load(), func(l runningLink) []pki.Credential { return l.node.InUse() })
+	inUse := append(slices.Concat(byLink...), s.keyring.Own())
 	slices.SortFunc(inUse, func(a, b pki.Credential) int { return cmp.Compare(a.Key, b.Key) })
 	return admin.Trust{Signed: trust.Signed, Version: trust.Version, InUse: slices.Compact(inUse)}, err
 }

@@ -92,7 +92,11 @@ func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
 	if e.shortOfCPU {
 		flags |= flagShortOfCPU
 	}
-	if g := &e.coalescer; g.announced && now < g.windowEnd+announceFor {
+	until := &e.port.coalescingUntil // a client must hear of it, whichever shard has the services
+	if g := &e.coalescer; g.announced && int64(g.windowEnd+announceFor) > until.Load() {
+		until.Store(int64(g.windowEnd + announceFor))
+	}
+	if int64(now) < until.Load() {
 		flags |= flagCoalescing
 	}
 	if e.listener != nil {

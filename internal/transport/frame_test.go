@@ -16,7 +16,7 @@ func TestFullAcksFitInAFrameAndSoDoesAFullSegment(t *testing.T) {
 		t.Errorf("the acknowledgements take %d bytes", n)
 	}
 	s := outgoing{segment: segment{form: formPiece, seq: 1<<56 - 1, index: maxPieces - 1, count: maxPieces, data: make([]byte, MaxUnfragmented)}}
-	if p := (&session{e: new(Endpoint)}).draftWithoutAcks(0, 0); !p.add(&s) || len(p.frame) > maxFrame {
+	if p := (&session{e: &Endpoint{port: new(Port)}}).draftWithoutAcks(0, 0); !p.add(&s) || len(p.frame) > maxFrame {
 		t.Errorf("the frame has %d bytes", len(p.frame))
 	}
 }

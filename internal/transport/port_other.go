@@ -1,0 +1,12 @@
+//go:build !linux
+
+package transport
+
+import (
+	"errors"
+	"net"
+)
+
+func sharePort(*net.UDPConn, int) ([]*net.UDPConn, error) { return nil, errors.ErrUnsupported }
+
+func (s *socket) steer(int, []sessionID) error { return errors.ErrUnsupported }
