@@ -33,12 +33,19 @@ type Run struct {
 	Faults    []Fault    `json:"faults"`
 	SlowLinks []SlowLink `json:"slow_links,omitempty"`
 	Groups    []Group    `json:"groups,omitempty"` // by number
+	Returns   []Return   `json:"returns,omitempty"`
 	Samples   []Sample   `json:"samples"`
 	Counters  Counters   `json:"counters"`
 	Machine   Machine    `json:"machine"`
 
 	// Sampled says that the recordings were cut down to violations and a sample after the first check.
 	Sampled bool `json:"sampled,omitempty"`
+}
+
+// A Return is the end of a zone's absence.
+type Return struct {
+	At       Time `json:"at"`
+	CaughtUp Time `json:"caught_up"` // when every acceptor served and lacked no list, or Never
 }
 
 // A Role is what a process does.

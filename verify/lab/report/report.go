@@ -44,6 +44,7 @@ type Report struct {
 	LongestGap     Millis      `json:"longest_gap_ms"`
 	PeakInDoubt    int         `json:"peak_in_doubt"`
 	Settle         Millis      `json:"settle_ms"`
+	CatchUp        Millis      `json:"catch_up_ms"`
 	FrozenLocks    int         `json:"frozen_locks"`
 	Ballots        Ballots     `json:"ballots"`
 	PerBooking     PerBooking  `json:"per_booking"`

@@ -23,6 +23,8 @@ type Grower interface {
 	AddGroup(ctx context.Context, nodes []Node, group int, say func(string)) error
 	// RemoveGroup returns once the group is safe to switch off.
 	RemoveGroup(ctx context.Context, nodes []Node, group int, say func(string)) (successor int, err error)
+	// AwaitCaughtUp returns once every acceptor serves, and none lacks a list.
+	AwaitCaughtUp(ctx context.Context, nodes []Node) error
 }
 
 // operatorPatience is short, since a paused acceptor holds up every round of a change for as long.
@@ -103,6 +105,26 @@ func (product) RemoveGroup(ctx context.Context, nodes []Node, group int, say fun
 		return reseed(nodes, o.Client.Acceptors())
 	})
 	return successor, err
+}
+
+func (product) AwaitCaughtUp(ctx context.Context, nodes []Node) error {
+	behind := func(a admin.Answer[admin.Status]) bool {
+		return a.View == nil || !a.View.Serving || a.View.MissingLists > 0
+	}
+	return operate(ctx, nodes, nil, func(o *reconfig.Operator) error {
+		// One that was only paused or cut off may have yet to hear what it lacks, so it takes two looks.
+		for looks := 0; looks < 2; {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(operatorPatience / 2):
+			}
+			if looks++; slices.ContainsFunc(o.Client.Status(ctx), behind) {
+				looks = 0
+			}
+		}
+		return nil
+	})
 }
 
 var reseeding sync.Mutex
