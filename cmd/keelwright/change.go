@@ -16,6 +16,8 @@ import (
 type changeFlags struct {
 	timeout time.Duration
 	asJSON  bool
+
+	acceptZoneRisk bool
 }
 
 func (f *changeFlags) register(cmd *cobra.Command) {
@@ -27,7 +29,7 @@ func (f *changeFlags) register(cmd *cobra.Command) {
 func (f *changeFlags) withProvisioner(run func(context.Context, *reconfig.Provisioner) error) runE {
 	return func(cmd *cobra.Command, args []string) error {
 		out := cmd.OutOrStdout()
-		p, err := reconfig.NewProvisioner(provision.Folder(args[0]), f.timeout, func(p reconfig.Progress) {
+		p, err := reconfig.NewProvisioner(provision.Folder(args[0]), f.timeout, f.acceptZoneRisk, func(p reconfig.Progress) {
 			if f.asJSON {
 				_ = json.NewEncoder(out).Encode(p) // the change goes on whether or not anybody reads
 			} else {

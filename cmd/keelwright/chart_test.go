@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"slices"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	leastValues   = "--set image.repository=keelwright "
+	firstValues   = "--set image.repository=keelwright " // all that the first chart needed
+	leastValues   = firstValues + "--set groupSize=6 "
 	exampleValues = "--values ../examples/values.yaml "
 )
 
@@ -29,10 +31,14 @@ func TestChartLintsAndRefusesMistakes(t *testing.T) {
 		}
 	}
 	for flags, want := range map[string]string{
-		"":                                      "set image.repository",
-		leastValues + "--set groupSize=4":       "groupSize",
-		leastValues + "--set replicas=5":        "replicas",
-		leastValues + "--set zones={east,west}": "fewer than three zones",
+		firstValues:                                              "set groupSize",
+		"--set groupSize=6":                                      "set image.repository",
+		leastValues + "--set groupSize=2":                        "groupSize",
+		leastValues + "--set groupSizes.0=8":                     "groupSizes",
+		leastValues + "--set groupSize=4,zones={a,b,c}":          "2 of group 0's 4 acceptors",
+		leastValues + "--set groupSize=3,zones={a,b}":            "2 of group 0's 3 acceptors",
+		leastValues + "--set replicas=5":                         "replicas",
+		leastValues + "--set zones={east,west}":                  "3 of group 0's 6 acceptors",
 		leastValues + "--set certManager.enabled=true":           "needs issuerRef.name",
 		exampleValues + "--set certManager.idsAreReserved=false": "for any namespace",
 		exampleValues + "--set-json networkPolicy.console=[]":    "select the controller's pods",
@@ -45,6 +51,33 @@ func TestChartLintsAndRefusesMistakes(t *testing.T) {
 	misspelt := strings.Replace(deployed("helm/examples/sidecar.yaml"), "restartPolicy:", "restartPolice:", 1)
 	if _, err := inChartTools([]byte(misspelt), "run", "."); err == nil || !strings.Contains(err.Error(), "unknown field") {
 		t.Errorf("validating a misspelt field: %v", err)
+	}
+}
+
+func TestUpgradingTheChartResizesNoGroup(t *testing.T) {
+	t.Parallel()
+	// It plays as much of Kubernetes as Helm asks for, with a release that has a group of three.
+	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		switch {
+		case r.URL.Path == "/apis/policy/v1":
+			io.WriteString(w, `{"groupVersion": "policy/v1", "resources": [{"name": "poddisruptionbudgets", "namespaced": true, "kind": "PodDisruptionBudget"}]}`)
+		case strings.HasSuffix(r.URL.Path, "/poddisruptionbudgets/kw-group-0"):
+			io.WriteString(w, `{"apiVersion": "policy/v1", "kind": "PodDisruptionBudget", "spec": {"minAvailable": 2}}`)
+		default:
+			http.NotFound(w, r)
+		}
+	}))
+	defer api.Close()
+	upgrade := firstValues + "--is-upgrade --dry-run=server --kubeconfig " + os.DevNull + " --kube-apiserver " + api.URL
+	for flags, want := range map[string]int{"": 3, " --set groups={0,1},groupSizes.1=6": 9} {
+		manifests, err := helm("template kw", upgrade+flags)
+		if got := strings.Count(string(manifests), "serviceName: kw-acceptor-"); got != want {
+			t.Errorf("an upgrade with %q has %d acceptors, want %d: %v", flags, got, want, err)
+		}
+	}
+	if _, err := helm("template kw", upgrade+" --set groupSize=6"); err == nil || !strings.Contains(err.Error(), "cannot be resized to 6") {
+		t.Errorf("an upgrade to another size: %v", err)
 	}
 }
 
@@ -78,7 +111,8 @@ func TestChartKeepsKeysAndMembersApart(t *testing.T) {
 			}
 		case "PodDisruptionBudget":
 			budgets++
-			if pods, zones := selected(o.Spec.Selector["matchLabels"].(map[string]any)); o.Spec.MinAvailable != 2 || !slices.Equal(zones, []string{"east", "west", "north"}) {
+			want := slices.Repeat([]string{"east", "west", "north"}, map[string]int{"kw-group-0": 1, "kw-group-1": 2}[name])
+			if pods, zones := selected(o.Spec.Selector["matchLabels"].(map[string]any)); o.Spec.MinAvailable != len(want)-1 || !slices.Equal(zones, want) {
 				t.Errorf("%s keeps %d of %q, which are in %q", name, o.Spec.MinAvailable, pods, zones)
 			}
 		case "NetworkPolicy":
@@ -93,8 +127,8 @@ func TestChartKeepsKeysAndMembersApart(t *testing.T) {
 			t.Errorf("%q can read %s", pods, secret)
 		}
 	}
-	if len(readers) != 2*8 || budgets != 2 {
-		t.Errorf("%d Secrets and %d budgets, want two Secrets for each of 8 pods, and a budget for each of 2 groups", len(readers), budgets)
+	if len(readers) != 2*11 || budgets != 2 {
+		t.Errorf("%d Secrets and %d budgets, want two Secrets for each of 11 pods, and a budget for each of 2 groups", len(readers), budgets)
 	}
 }
 
@@ -119,7 +153,7 @@ func (k *kubelet) askConsole(path, want string) {
 // This follows docs/guides/kubernetes.md, with the profiles that init makes.
 func TestChartsPodsCommitGrowAndLoseAVolume(t *testing.T) {
 	k := newKubelet(t, slices.Concat(render(t, exampleValues+"--set certManager.enabled=false"), validate(t, []byte(deployed("helm/examples/sidecar.yaml")))))
-	k.ok("init c --services yard --acceptors " + k.group(0))
+	k.ok("init c --services yard --acceptors " + k.group(0, 3))
 	k.ok("issue admin console --authority c/authority.toml")
 	k.ok("issue client yard yard --authority c/authority.toml")
 	pods := map[int]*exec.Cmd{}
@@ -175,11 +209,11 @@ func TestChartsPodsCommitGrowAndLoseAVolume(t *testing.T) {
 	startAcceptors(2)
 	k.exec("tx "+reply.Tx, "committed: every service")
 
-	adding := k.start("add c --acceptors "+k.group(1), nil)
-	k.eventually("credentials --authority c/authority.toml", "acceptor/acceptor-18")
-	startAcceptors(16, 17, 18)
+	adding := k.start("add c --acceptors "+k.group(1, 6), nil)
+	k.eventually("credentials --authority c/authority.toml", "acceptor/acceptor-21")
+	startAcceptors(16, 17, 18, 19, 20, 21)
 	if err := adding.Wait(); err != nil {
 		t.Fatalf("adding a group: %v\n%s", err, adding.Stderr)
 	}
-	k.exec("status --json", `"serving": 6`)
+	k.exec("status --json", `"serving": 9`)
 }

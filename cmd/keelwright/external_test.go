@@ -92,7 +92,7 @@ func (i *issuance) awaitOnly(keys []pki.KeyID, end time.Time) {
 func TestExternalCertificatesAreRenewedAndRevokedUnderLoad(t *testing.T) {
 	i := &issuance{kubelet: newKubelet(t, render(t, exampleValues+"--set groups={0}")), keys: map[string]crypto.Signer{}, others: []string{"service/yard", "client/client"}}
 	var made listing
-	if err := json.Unmarshal([]byte(i.ok("init c --json --services yard --acceptors "+i.group(0))), &made); err != nil {
+	if err := json.Unmarshal([]byte(i.ok("init c --json --services yard --acceptors "+i.group(0, 3))), &made); err != nil {
 		t.Fatal(err)
 	}
 	i.cluster = made.Cluster

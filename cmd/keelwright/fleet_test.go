@@ -25,12 +25,16 @@ type fleet struct {
 
 const fleetStatus = "status -p admin.toml"
 
-func newFleet(t *testing.T, size int) *fleet {
+// newFleet deals the acceptors to any zones in turn.
+func newFleet(t *testing.T, size int, zones ...string) *fleet {
 	s := newShell(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancel)
 	s.ctx = ctx
 	addresses := must(localcluster.FreeAddresses(size + 6))
+	for i := 0; i < size && len(zones) > 0; i++ {
+		addresses[i] += "@" + zones[i%len(zones)]
+	}
 	s.ok("init c --services yard,vessel --acceptors " + strings.Join(addresses[:size], ","))
 	// The service, the client and whoever watches the cluster have copies, as on machines of their own.
 	for _, name := range []string{"services/yard.toml", "client.toml", "admin.toml"} {

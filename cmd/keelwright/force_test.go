@@ -18,12 +18,22 @@ import (
 )
 
 func TestForcingWhatTwoLostDisksLeftLocked(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 4} {
+		t.Run(fmt.Sprint("of ", size), func(t *testing.T) { forceWhatTwoLostDisksLeftLocked(t, size) })
+	}
+}
+
+func forceWhatTwoLostDisksLeftLocked(t *testing.T, size int) {
 	s := newShell(t)
-	s.ok("init c --services yard --acceptors " + strings.Join(must(localcluster.FreeAddresses(3)), ","))
+	s.found(size)
 	serve := func(id int) *exec.Cmd { return s.start(fmt.Sprintf("serve -p c/acceptor-%d/acceptor.toml", id), nil) }
-	acceptors := []*exec.Cmd{serve(0), serve(1), serve(2)}
+	var acceptors []*exec.Cmd
+	for id := range size {
+		acceptors = append(acceptors, serve(id))
+	}
 	const admin = " -p c/admin.toml"
-	s.eventually("status"+admin, "3 of 3")
+	s.eventually("status"+admin, fmt.Sprint(size, " of ", size))
 
 	// The service is left holding a part, as by a crash just after its vote.
 	client := s.dial("c/client.toml")
@@ -49,9 +59,12 @@ func TestForcingWhatTwoLostDisksLeftLocked(t *testing.T) {
 		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml", lost))
 		serve(lost)
 	}
-	s.eventually("status"+admin, "2 of 3")
+	for id := 2; id < size-1; id++ {
+		serve(id)
+	}
+	s.eventually("status"+admin, fmt.Sprint(size-1, " of ", size))
 	s.fails(force+" --abort", "nothing was forced") // the last disk may know
-	serve(2)
+	serve(size - 1)
 
 	finished := make(chan keelwright.Outcome, 1)
 	ctx, cancel := context.WithCancel(s.ctx)

@@ -63,12 +63,14 @@ func TestEveryMachineIsExchangedWhileItRuns(t *testing.T) {
 
 	addresses := must(localcluster.FreeAddresses(5))
 	add := fmt.Sprintf("add c --acceptors %s@east,%s@east,%s@west", addresses[0], addresses[1], addresses[2])
-	s.fails("add c --acceptors "+addresses[0], "groups have 3 acceptors, not 1")
+	s.fails("add c --acceptors "+addresses[0]+","+addresses[1], "odd number of acceptors, not 2")
+	s.fails(add, "--accept-zone-risk")
+	add += " --accept-zone-risk"
 	s.interrupt(add, "starting")
 	for id := 16; id < 19; id++ {
 		serve(id, fmt.Sprint("acceptor-", id))
 	}
-	s.ok(add, `majority of its acceptors in the zone "east"`, "group 1 is taking transactions")
+	s.ok(add, `losing the zone "east" would stop it`, "group 1 is taking transactions")
 	s.ok(add+" --json", `{"step":"active"`)
 	s.eventually(status, "6 of 6 acceptors are serving")
 	for groupOf(must(client.Commit(s.ctx, op("yard", "")))) != 1 {

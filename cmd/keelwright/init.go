@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 func initCommand() *cobra.Command {
@@ -21,6 +23,8 @@ func initCommand() *cobra.Command {
 		own       caFlags
 		validFor  time.Duration
 		asJSON    bool
+
+		acceptZoneRisk bool
 	)
 	cmd := &cobra.Command{
 		Use:   "init FOLDER",
@@ -31,10 +35,14 @@ Each acceptor gets a folder of its own, with its profile and its formatted data 
 Move that folder to the acceptor's machine. Use it once: a second copy would be an acceptor
 that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 
-2F+1 acceptors keep deciding while any F are down. Each needs its port open for UDP
-(commits) and TCP (the admin API).`,
-		Example: `  keelwright init prod --acceptors 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 \
-      --services vessel,yard,customs,billing
+For production, give six acceptors, two in each of three zones. Any four then decide, and no
+lock waits for a zone that is lost. Three also keep deciding, but a transaction can keep its
+locks for as long as one of them and one of its services are both down. Each acceptor needs
+its port open for UDP (commits) and TCP (the admin API).`,
+		Example: `  keelwright init prod --services vessel,yard,customs,billing \
+      --acceptors 10.0.1.1:7400@east,10.0.1.2:7400@east \
+      --acceptors 10.0.2.1:7400@west,10.0.2.2:7400@west \
+      --acceptors 10.0.3.1:7400@north,10.0.3.2:7400@north
   keelwright init prod --acceptors 10.0.0.1:7400 --ca-cert chain.pem --ca-key key.pem --valid-for 2160h`,
 		Args: oneArgument("the folder to make"),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -53,12 +61,17 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 			if err != nil {
 				return err
 			}
+			if err := config.RefuseZoneRisk(authority.Acceptors); err != nil && !acceptZoneRisk {
+				return err
+			}
 			authority.ValidFor = validFor
 			if err := provision.Populate(folder, authority, settings); err != nil {
 				return err
 			}
 			if risk := config.ZoneRisk(authority.Acceptors); risk != nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", risk)
+			} else if !quorum.Even(len(addresses)) || slices.ContainsFunc(authority.Acceptors, func(a config.Acceptor) bool { return a.Zone == "" }) {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Note: for production, give six acceptors as HOST:PORT@ZONE, two in each of three zones, so that a lost zone freezes no lock.")
 			}
 			l := newListing(folder, authority, settings.Services)
 			if asJSON {
@@ -76,6 +89,7 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 
 	// See lifetimeFlag for why this is off.
 	flags.DurationVar(&validFor, "valid-for", 0, "how long credentials last; by default as long as the CA, which for a generated one is for ever")
+	zoneRiskFlag(cmd, &acceptZoneRisk)
 	own.register(cmd)
 	jsonFlag(cmd, &asJSON)
 	return cmd

@@ -26,16 +26,18 @@ func TestBadInputMakesNothing(t *testing.T) {
 		"init c --acceptors a:1 --services x,x":      "named twice",
 		"init c --acceptors a:1 --vote-deadline 10s": "P4",
 		"dev --acceptors 8":                          "odd number",
-		"serve":                                      "--profile",
-		"serve -p missing.toml":                      "no such file",
-		"issue service":                              "say what to issue",
-		"issue service yard":                         "with --authority",
-		"add c":                                      "needs --acceptors",
-		"replace c --acceptor 0":                     "needs --with",
-		"retire c":                                   "needs --group",
-		"retire c --group 0":                         "the folder that `keelwright init` made",
-		"tx":                                         "the transaction's id",
-		"tx 1234":                                    "not a transaction id",
+		"init c --acceptors a:1@x,b:1@x,c:1@y":       `losing the zone "x"`,
+		"init c --acceptors a:1@x,b:1@y,c:1@y,d:1@z": `losing the zone "y"`,
+		"serve":                  "--profile",
+		"serve -p missing.toml":  "no such file",
+		"issue service":          "say what to issue",
+		"issue service yard":     "with --authority",
+		"add c":                  "needs --acceptors",
+		"replace c --acceptor 0": "needs --with",
+		"retire c":               "needs --group",
+		"retire c --group 0":     "the folder that `keelwright init` made",
+		"tx":                     "the transaction's id",
+		"tx 1234":                "not a transaction id",
 	} {
 		s.fails(line, want)
 	}
@@ -86,11 +88,13 @@ func TestNoCommandPrintsTheKeyInTheProfileVariable(t *testing.T) {
 	s := newShell(t)
 	s.found(1)
 	for line, profile := range map[string]string{
-		"status":        "c/admin.toml",
-		"status --help": "c/admin.toml",
-		"console":       "c/admin.toml",
-		"serve":         "c/acceptor-0/acceptor.toml",
-		"serve --help":  "c/acceptor-0/acceptor.toml",
+		"status":                               "c/admin.toml",
+		"status --help":                        "c/admin.toml",
+		"console":                              "c/admin.toml",
+		"init c --acceptors a:1@x,b:1@x,c:1@y": `losing the zone "x"`,
+		"init c --acceptors a:1@x,b:1@y,c:1@y,d:1@z": `losing the zone "y"`,
+		"serve":        "c/acceptor-0/acceptor.toml",
+		"serve --help": "c/acceptor-0/acceptor.toml",
 	} {
 		text := string(must(os.ReadFile(filepath.Join(s.dir, profile))))
 		_, key, _ := strings.Cut(text, "-----BEGIN PRIVATE KEY-----\n")

@@ -128,9 +128,9 @@ func (k *kubelet) address(podAndPort string) string {
 	return k.addresses[podAndPort]
 }
 
-func (k *kubelet) group(g int) string {
+func (k *kubelet) group(g, size int) string {
 	var members []string
-	for id := 16 * g; id < 16*g+3; id++ {
+	for id := 16 * g; id < 16*g+size; id++ {
 		members = append(members, k.address(fmt.Sprintf("kw-acceptor-%d:7400", id)))
 	}
 	return strings.Join(members, ",")

@@ -32,6 +32,7 @@ revoked, and if it comes back, it is turned away and stops. If this is interrupt
 	cmd.Flags().Uint16Var(&id, "acceptor", 0, "the `ID` of the acceptor, as status shows it")
 	cmd.Flags().StringVar(&place, "with", "", "the new machine's `HOST:PORT`, or HOST:PORT@ZONE")
 	require(cmd, "acceptor", "with")
+	zoneRiskFlag(cmd, &flags.acceptZoneRisk)
 	flags.register(cmd)
 	return cmd
 }

@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 func statusCommand() *cobra.Command {
@@ -16,7 +20,8 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the groups, the acceptors and the services",
-		Long: `Ask every acceptor how it is, and which services it can reach.
+		Long: `Ask every acceptor how it is, and which services it can reach. Say what each group could
+lose now and still decide.
 
 The counts are of the transactions that each has coordinated since it started. A service
 is "slow" when it is asked before the others, so that they hold no locks while it thinks, and
@@ -50,12 +55,13 @@ type statusReport struct {
 	Acceptors []admin.Answer[admin.Status] `json:"acceptors"`
 	Groups    admin.Groups                 `json:"groups"`
 	Services  []admin.ServiceSummary       `json:"services"`
+	Slack     []config.Slack               `json:"slack"`
 
-	majority int
+	client *admin.Client
 }
 
 func newStatusReport(answers []admin.Answer[admin.Status], client *admin.Client) statusReport {
-	r := statusReport{Acceptors: answers, Groups: admin.GroupsOf(client.Layout()), Services: admin.SummariseServices(answers), majority: client.Majority()}
+	r := statusReport{Acceptors: answers, Groups: admin.GroupsOf(client.Layout()), Services: admin.SummariseServices(answers), Slack: client.Slack(answers), client: client}
 	for _, a := range answers {
 		if a.View != nil && a.View.Serving {
 			r.Serving++
@@ -66,17 +72,17 @@ func newStatusReport(answers []admin.Answer[admin.Status], client *admin.Client)
 
 func (r statusReport) print(w io.Writer) {
 	if len(r.Groups) > 1 {
-		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d in each group.\n\n", r.Serving, len(r.Acceptors), r.majority)
+		fmt.Fprintf(w, "%d of %d acceptors are serving.\n\n", r.Serving, len(r.Acceptors))
 		r.printGroups(w)
 	} else {
-		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d.\n\n", r.Serving, len(r.Acceptors), r.majority)
+		fmt.Fprintf(w, "%d of %d acceptors are serving; deciding takes %d.\n\n", r.Serving, len(r.Acceptors), r.client.Majority(r.Acceptors[0].Group()))
 	}
 	t := newTable(w)
 	t.row("ACCEPTOR", "ADDRESS", "STATE", "DISK", "CLIENTS", "IN FLIGHT", "COMMITTED", "ABORTED", "REFUSED", "PEERS", "VERSION")
 	for _, a := range r.Acceptors {
 		s := a.View
 		if s == nil {
-			t.row(a.Acceptor, a.Address, "no answer", "", "", "", "", "", "", "", "")
+			t.row(a.Acceptor, r.placeOf(a), "no answer", "", "", "", "", "", "", "", "")
 			continue
 		}
 		state, disk := "not serving", s.Disk
@@ -89,17 +95,54 @@ func (r statusReport) print(w io.Writer) {
 		if s.LostEpochs > 0 {
 			disk += fmt.Sprintf(" (%d epochs lost for good)", s.LostEpochs)
 		}
-		t.row(a.Acceptor, a.Address, state, disk, s.Clients, s.InFlight, s.Committed, s.Aborted, s.Refused, describePeers(s.Peers), s.Version)
+		t.row(a.Acceptor, r.placeOf(a), state, disk, s.Clients, s.InFlight, s.Committed, s.Aborted, s.Refused, describePeers(s.Peers), s.Version)
 	}
 	t.Flush()
+	r.printSlack(w)
 	r.printServices(w)
 	r.printOffenders(w)
 	printSilent(w, r.Acceptors)
 }
 
+// placeOf is an acceptor's address and zone, as init was given them.
+func (r statusReport) placeOf(answer admin.Answer[admin.Status]) string {
+	for _, a := range r.client.Acceptors() {
+		if a.ID == answer.Acceptor && a.Zone != "" {
+			return answer.Address + "@" + a.Zone
+		}
+	}
+	return answer.Address
+}
+
+func (r statusReport) printSlack(w io.Writer) {
+	for i, s := range r.Slack {
+		if i == 0 {
+			fmt.Fprintln(w)
+		}
+		fmt.Fprintf(w, "Group %d %s.\n", s.Group, describeSlack(s))
+	}
+}
+
+func describeSlack(s config.Slack) string {
+	acceptors := fmt.Sprintf("can lose any %d of its acceptors", s.Spare)
+	switch {
+	case s.Spare < 0:
+		return "has no majority that serves and has made up for any lost disk"
+	case s.Spare == 0:
+		return "has no acceptor to spare"
+	case len(s.Zones) == 0:
+		return acceptors
+	case len(s.VitalZones) > 0:
+		return acceptors + ", but not the zone " + strings.Join(s.VitalZones, " or ")
+	case !quorum.Even(s.Size):
+		return acceptors + ", or any one zone, though locks may then wait for that zone's services"
+	}
+	return acceptors + ", or any one zone"
+}
+
 func (r statusReport) printGroups(w io.Writer) {
 	t := newTable(w)
-	t.row("GROUP", "STAGE", "SUCCESSOR", "ACCEPTORS", "SERVING", "ZONES")
+	t.row("GROUP", "STAGE", "SUCCESSOR", "ACCEPTORS", "SERVING", "MAJORITY", "ZONES")
 	for _, g := range r.Groups {
 		var ids []uint16
 		var zones []string
@@ -111,14 +154,14 @@ func (r statusReport) printGroups(w io.Writer) {
 		}
 		serving := admin.Count(r.Acceptors, g.ID, func(s *admin.Status) bool { return s.Serving })
 		for _, host := range g.Hosts {
-			if host.Zone != "" {
+			if host.Zone != "" && !slices.Contains(zones, host.Zone) {
 				zones = append(zones, host.Zone)
 			}
 		}
 		if g.Successor != 0 {
 			successor = fmt.Sprint(g.Successor)
 		}
-		t.row(g.ID, g.Stage, successor, list(ids), serving, list(zones))
+		t.row(g.ID, g.Stage, successor, list(ids), serving, r.client.Majority(g.ID), list(zones))
 	}
 	t.Flush()
 	fmt.Fprintln(w)

@@ -66,6 +66,9 @@ type Status struct {
 	// EpochsBeforeRestart are still open, and older than some member's last start. They count as missing.
 	EpochsBeforeRestart int `json:"epochs_before_restart"`
 
+	// AnyGroupSize says that it takes groups of other sizes than its own. Earlier releases do not say so.
+	AnyGroupSize bool `json:"any_group_size"`
+
 	// Its settings, which a new acceptor copies.
 	Retention    time.Duration `json:"retention_ns"`
 	VoteDeadline time.Duration `json:"vote_deadline_ns"`

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 const (
@@ -81,11 +83,29 @@ func (c *Client) Layout() protocol.Layout {
 	return c.layout
 }
 
-// GroupSize is how many acceptors each group has.
-func (c *Client) GroupSize() int { return c.profile.GroupSize }
+// SizeOf is how many acceptors a group has. Until one of them tells, a profile that lists only some may overstate that.
+func (c *Client) SizeOf(g protocol.GroupID) int {
+	return cmp.Or(c.Layout().Size(g), max(c.profile.GroupSize, len(config.InGroup(c.Acceptors(), g))))
+}
 
 // Majority is how many of a group's acceptors it takes to decide.
-func (c *Client) Majority() int { return c.GroupSize()/2 + 1 }
+func (c *Client) Majority(g protocol.GroupID) int { return quorum.Majority(c.SizeOf(g)) }
+
+// Slack is what each group that has not retired could lose now. An acceptor that has yet to make up for lost
+// writes does not count, since it cannot speak for the transactions from before.
+func (c *Client) Slack(answers []Answer[Status]) (all []config.Slack) {
+	sound := map[uint16]bool{}
+	for _, a := range answers {
+		sound[a.Acceptor] = a.View != nil && a.View.Serving && !a.View.Recovering
+	}
+	layout := c.Layout()
+	for _, g := range layout.Groups {
+		if g.Stage != protocol.Retired {
+			all = append(all, config.SlackOf(config.InGroup(config.Acceptors(nil, layout), g.ID), func(a config.Acceptor) bool { return sound[a.ID] }))
+		}
+	}
+	return all
+}
 
 // Introduce tells the client of acceptors that the cluster may not know yet.
 func (c *Client) Introduce(acceptors []config.Acceptor) {

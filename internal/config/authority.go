@@ -18,7 +18,6 @@ import (
 // to revoke one. No running process needs it.
 type Authority struct {
 	Cluster   string
-	GroupSize int
 	Acceptors []Acceptor
 	Retired   []Retirement
 	ValidFor  time.Duration // how long the credentials that it issues last; 0 is as long as the CA
@@ -64,9 +63,12 @@ func NewTemporaryAuthority(addresses []string) (*Authority, error) {
 func (p *Profile) IsTemporary() bool { return strings.HasPrefix(p.Cluster, temporary) }
 
 func found(prefix string, ca *pki.CA, addresses []string) (*Authority, error) {
+	if err := CheckGroupSize(len(addresses)); err != nil {
+		return nil, err
+	}
 	var name [8]byte
 	rand.Read(name[:])
-	a := &Authority{Cluster: prefix + hex.EncodeToString(name[:]), GroupSize: len(addresses), ca: ca}
+	a := &Authority{Cluster: prefix + hex.EncodeToString(name[:]), ca: ca}
 	a.trust = pki.InitialTrust(a.Cluster, ca.Cert)
 	if err := a.SetAcceptors(PlaceGroup(0, addresses)); err != nil {
 		return nil, err
@@ -76,12 +78,15 @@ func found(prefix string, ca *pki.CA, addresses []string) (*Authority, error) {
 
 // SetAcceptors changes the list that the authority writes into profiles.
 func (a *Authority) SetAcceptors(acceptors []Acceptor) error {
-	if err := checkAcceptors(acceptors, a.GroupSize); err != nil {
+	if err := checkWholeGroups(acceptors); err != nil {
 		return err
 	}
 	a.Acceptors = acceptors
 	return nil
 }
+
+// SizeOf is how many acceptors a group has.
+func (a *Authority) SizeOf(g protocol.GroupID) int { return len(InGroup(a.Acceptors, g)) }
 
 // Acceptor issues an acceptor's profile. Of the settings only Dir is required.
 func (a *Authority) Acceptor(id uint16, s ServerSettings) (*Profile, error) {
@@ -160,7 +165,10 @@ func (a *Authority) profile(ca *pki.CA, id pki.Identity, term pki.KeyID, server 
 	if err := id.Check(); err != nil {
 		return nil, err
 	}
-	p := &Profile{Cluster: a.Cluster, Identity: id, GroupSize: a.GroupSize, Acceptors: slices.Clone(a.Acceptors), Server: server, ca: ca.Cert, trust: a.trust, issuer: a.issuer}
+	p := &Profile{Cluster: a.Cluster, Identity: id, Server: server, ca: ca.Cert, trust: a.trust, issuer: a.issuer}
+	if p.SetAcceptors(slices.Clone(a.Acceptors)); server != nil {
+		p.GroupSize = a.SizeOf(protocol.AcceptorID(id.Acceptor).Group())
+	}
 	err := p.check()
 	if err == nil {
 		p.credential, err = ca.IssueInTerm(a.Cluster, id, a.ValidFor, term)

@@ -30,7 +30,7 @@ func (a *Authority) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	f := authorityFile{Version: pki.FormatVersion, Cluster: a.Cluster, GroupSize: a.GroupSize, ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Retired: a.Retired, Issued: a.Issued, Services: a.services}
+	f := authorityFile{Version: pki.FormatVersion, Cluster: a.Cluster, GroupSize: largestGroup(a.Acceptors), ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Retired: a.Retired, Issued: a.Issued, Services: a.services}
 	f.Authority = credentialFile{CA: certificatePEM(a.ca.Cert), Key: key, Trust: trustPEM(a.trust)}
 	f.Issuer = issuerFileOf(a.issuer, "")
 	if a.Rotating() {
@@ -62,11 +62,13 @@ func parseAuthority(text []byte) (*Authority, error) {
 	if err := decode(text, &f); err != nil {
 		return nil, err
 	}
-	f.GroupSize = cmp.Or(f.GroupSize, len(f.Acceptors))
-	if err := checkAcceptors(f.Acceptors, f.GroupSize); err != nil {
+	if size := largestGroup(f.Acceptors); cmp.Or(f.GroupSize, size) != size {
+		return nil, fmt.Errorf("group_size is %d, but its largest group lists %d acceptors", f.GroupSize, size)
+	}
+	if err := checkWholeGroups(f.Acceptors); err != nil {
 		return nil, err
 	}
-	a := &Authority{Cluster: f.Cluster, GroupSize: f.GroupSize, Acceptors: f.Acceptors, Retired: f.Retired, Issued: f.Issued, services: f.Services}
+	a := &Authority{Cluster: f.Cluster, Acceptors: f.Acceptors, Retired: f.Retired, Issued: f.Issued, services: f.Services}
 	var err error
 	if a.ValidFor, err = parseDuration("valid_for", f.ValidFor, 0); err != nil {
 		return nil, err

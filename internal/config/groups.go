@@ -123,22 +123,33 @@ func find(acceptors []Acceptor, id uint16) (Acceptor, bool) {
 	return Acceptor{}, false
 }
 
-// ZoneRisk names a zone whose loss would leave a group without a majority. A group that names no
-// zones is taken on trust.
-func ZoneRisk(group []Acceptor) error {
-	count := map[string]int{}
-	for _, a := range group {
-		if count[a.Zone]++; a.Zone != "" && count[a.Zone] > len(group)/2 {
-			return fmt.Errorf("group %d has a majority of its acceptors in the zone %q, and would stop deciding if that zone were lost", a.Group(), a.Zone)
-		}
+// largestGroup is the most members that any group has in a list.
+func largestGroup(acceptors []Acceptor) (size int) {
+	for _, a := range acceptors {
+		size = max(size, int(a.Member())+1)
 	}
-	return nil
+	return size
 }
 
-func checkAcceptors(acceptors []Acceptor, groupSize int) error {
-	if err := CheckGroupSize(groupSize); err != nil {
-		return err
+// SetAcceptors gives a profile that is not an acceptor's a new list of whole groups.
+func (p *Profile) SetAcceptors(acceptors []Acceptor) {
+	p.Acceptors, p.GroupSize = acceptors, largestGroup(acceptors)
+}
+
+// checkWholeGroups is like checkAcceptors, for a list that leaves no member out.
+func checkWholeGroups(acceptors []Acceptor) error {
+	for _, a := range acceptors {
+		group := InGroup(acceptors, a.Group())
+		if size := largestGroup(group); size > len(group) {
+			return fmt.Errorf("only %d of group %d's %d acceptors are listed", len(group), a.Group(), size)
+		} else if err := CheckGroupSize(size); err != nil {
+			return err
+		}
 	}
+	return checkAcceptors(acceptors)
+}
+
+func checkAcceptors(acceptors []Acceptor) error {
 	if len(acceptors) == 0 {
 		return errors.New("no acceptor is listed, and at least one is needed to learn of the rest")
 	}
@@ -151,8 +162,6 @@ func checkAcceptors(acceptors []Acceptor, groupSize int) error {
 		switch {
 		case i > 0 && a.ID <= acceptors[i-1].ID:
 			return fmt.Errorf("acceptors must be listed in order of id, but id %d follows %d", a.ID, acceptors[i-1].ID)
-		case int(a.Member()) >= groupSize:
-			return fmt.Errorf("acceptor %d would be member %d of group %d, and a group has %d", a.ID, a.Member(), a.Group(), groupSize)
 		case err != nil:
 			return fmt.Errorf("acceptor %d: %w", a.ID, err)
 		case host == "" || net.ParseIP(host).IsUnspecified() || len(a.Address) > maxAddressBytes:
@@ -167,5 +176,5 @@ func checkAcceptors(acceptors []Acceptor, groupSize int) error {
 
 // CheckGroup reports whether a group's addresses and zones are well formed.
 func CheckGroup(g protocol.Group) error {
-	return checkAcceptors(Acceptors(nil, protocol.Layout{Groups: []protocol.Group{g}}), len(g.Hosts))
+	return checkWholeGroups(Acceptors(nil, protocol.Layout{Groups: []protocol.Group{g}}))
 }

@@ -146,7 +146,7 @@ func (a *Authority) WithPEM(path string, files PEMFiles) (*Profile, error) {
 		return nil, err
 	}
 	if p.Server == nil {
-		p.Acceptors = a.Acceptors
+		p.SetAcceptors(a.Acceptors)
 	}
 	p.ca, p.trust, p.issuer, p.files = a.ca.Cert, a.trust, a.issuer, files
 	return p, nil

@@ -8,6 +8,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -44,7 +45,7 @@ type Acceptor struct {
 type Profile struct {
 	Cluster   string // a random name, the same in all of the cluster's profiles
 	Identity  pki.Identity
-	GroupSize int             // 2F+1
+	GroupSize int             // of an acceptor's own group; for anybody else, of the largest that is listed
 	Acceptors []Acceptor      // by id; any one that runs tells of the rest
 	Server    *ServerSettings // for acceptors only
 
@@ -120,19 +121,21 @@ func (p *Profile) Inform(a *Authority) bool {
 }
 
 func (p *Profile) check() error {
-	if err := checkAcceptors(p.Acceptors, p.GroupSize); err != nil {
+	if err := cmp.Or(CheckGroupSize(p.GroupSize), checkAcceptors(p.Acceptors)); err != nil {
 		return err
 	}
 	switch isAcceptor := p.Identity.Role == pki.RoleAcceptor; {
 	case !isAcceptor && p.Server != nil:
 		return fmt.Errorf("[server] is for acceptors, and this credential has the %s role", p.Identity.Role)
+	case !isAcceptor && largestGroup(p.Acceptors) > p.GroupSize:
+		return fmt.Errorf("group_size is %d, but by the ids that are listed a group has at least %d", p.GroupSize, largestGroup(p.Acceptors))
 	case !isAcceptor:
 		return nil
 	case p.Server == nil:
 		return errors.New("an acceptor's profile needs a [server] section")
 	case p.Self().Address == "":
 		return fmt.Errorf("acceptor %d is not among those that its own profile lists", p.Identity.Acceptor)
-	case len(InGroup(p.Acceptors, p.Self().Group())) != p.GroupSize:
+	case len(InGroup(p.Acceptors, p.Self().Group())) != p.GroupSize, largestGroup(InGroup(p.Acceptors, p.Self().Group())) != p.GroupSize:
 		return fmt.Errorf("an acceptor's profile must list all %d acceptors of its group", p.GroupSize)
 	case p.Self().Generation != p.Identity.Generation:
 		return fmt.Errorf("acceptor %d is listed with another generation than its certificate has", p.Identity.Acceptor)

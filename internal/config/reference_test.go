@@ -13,7 +13,7 @@ import (
 var meanings = map[string]string{
 	"version":                     "The version of this format.",
 	"cluster":                     "The cluster's random name, which its certificates repeat.",
-	"group_size":                  fmt.Sprintf("How many acceptors each group has: 4, 6 or an odd number up to %d. It is required.", maxGroupSize),
+	"group_size":                  fmt.Sprintf("How many acceptors the largest listed group has, or in an acceptor's profile its own: 4, 6 or an odd number up to %d. It is required.", maxGroupSize),
 	"acceptors.id":                "16 times the acceptor's group, plus its number there.",
 	"acceptors.address":           "Its `HOST:PORT`. Any one listed acceptor that runs tells of the rest.",
 	"acceptors.zone":              "A name for machines that may fail together. Optional.",

@@ -18,7 +18,7 @@ func (g *group) beginReplacing(id protocol.AcceptorID) error {
 	ctx, cancel := context.WithCancel(g.within(patience))
 	defer cancel()
 	prepared := false
-	p := must(reconfig.NewProvisioner(g.Folder, time.Second, func(p reconfig.Progress) {
+	p := must(reconfig.NewProvisioner(g.Folder, time.Second, false, func(p reconfig.Progress) {
 		if p.Step == "prepared" {
 			prepared = true
 			cancel()

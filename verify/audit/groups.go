@@ -55,7 +55,7 @@ func acceptorName(group, i int) string { return fmt.Sprint("acceptor-", group*gr
 // command's arguments.
 func (r *rig) addGroup(group int, meanwhile func(add []string)) (names []string) {
 	addresses := r.newAddresses(r.Acceptors)
-	add := addArguments(addresses)
+	add := r.addArguments(addresses)
 	wait := r.background(add...)
 	if r.Interrupted {
 		group = r.announcedNumber("add", "acceptor-") / groupStride
@@ -72,8 +72,20 @@ func (r *rig) addGroup(group int, meanwhile func(add []string)) (names []string)
 	return names
 }
 
-func addArguments(addresses []string) []string {
-	return []string{"add", "cluster", "--acceptors", strings.Join(addresses, ",")}
+func (r *rig) addArguments(addresses []string) []string {
+	return []string{"add", "cluster", "--acceptors", r.places(addresses)}
+}
+
+// places lists a group's addresses with their zones, as init and add take them.
+func (r *rig) places(addresses []string) string {
+	var places []string
+	for member, place := range addresses {
+		if r.Zones > 0 {
+			place += fmt.Sprint("@zone-", member%r.Zones)
+		}
+		places = append(places, place)
+	}
+	return strings.Join(places, ",")
 }
 
 // replace gives a dead acceptor's place to a new machine, which the record calls by the same name.
@@ -151,7 +163,7 @@ func groupGoesDown(r *rig) {
 // mistypedGroup calls off an addition that some processes have already read of, which must leave
 // revoke working. It is too late to call off the next, and the two groups then meet chaos.
 func mistypedGroup(r *rig) {
-	mistyped := addArguments(r.newAddresses(r.Acceptors))
+	mistyped := r.addArguments(r.newAddresses(r.Acceptors))
 	r.background(mistyped...)
 	r.awaitProfile("add", acceptorName(1, r.Acceptors-1))
 	r.sleep(1, 2)

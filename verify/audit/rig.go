@@ -26,6 +26,7 @@ type settings struct {
 	Scenario  string
 	Seed      uint64
 	Acceptors int
+	Zones     int // the acceptors of each group are dealt to this many, in turn; 0 names none
 	Retention time.Duration
 	Rate      int // transactions a second, from all clients
 	Weather   weather
@@ -174,7 +175,7 @@ func (r *rig) setUp() {
 	}
 	addresses := r.newAddresses(r.Acceptors)
 	founder, _ := r.programs(acceptorName(0, 0))
-	r.mustRunWith(founder, "init", "cluster", "--acceptors", strings.Join(addresses, ","), "--services", strings.Join(r.services(), ","),
+	r.mustRunWith(founder, "init", "cluster", "--acceptors", r.places(addresses), "--services", strings.Join(r.services(), ","),
 		"--retention", r.Retention.String())
 	for i, address := range addresses {
 		r.enrol(0, acceptorName(0, i), address)

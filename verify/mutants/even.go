@@ -27,4 +27,10 @@ var evenBugs = []bug{
 	{"even-floors-wait-for-everybody", "An even group's floors rise only once every member has the list.", []edit{
 		{protocol, "reached[pr.cfg.Size-quorum.WideSize(pr.cfg.Size)]", "reached[0*quorum.WideSize(pr.cfg.Size)]"},
 	}},
+	{"successor-has-our-size", "A retiring group counts its successor's members as if they were as many as its own.", []edit{
+		{protocol, "complete >= ho.sizeOf(ho.successor)", "complete >= ho.cfg.Size"},
+	}},
+	{"groups-have-the-profiles-size", "Clients and services take every group to have the size in their profile.", []edit{
+		{protocol, "cmp.Or(rt.layout.Size(g), rt.largest)", "cmp.Or(rt.largest)"},
+	}},
 }

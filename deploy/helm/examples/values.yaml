@@ -1,7 +1,9 @@
-# Two groups over three zones, with certificates from cert-manager and the console behind an ingress.
+# A group of three and the six that take over from it, in three zones, with certificates from cert-manager and the console behind an ingress.
 image:
   repository: registry.example.com/keelwright
 groups: [0, 1]
+groupSize: 6
+groupSizes: {"0": 3}
 zones: [east, west, north]
 certManager:
   enabled: true

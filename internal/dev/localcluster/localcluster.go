@@ -63,7 +63,7 @@ func (c *Cluster) prepare(ctx context.Context, cfg Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if n := c.Issuer.GroupSize; cfg.Size != 0 && cfg.Size != n {
+	if n := c.Issuer.SizeOf(c.Issuer.Acceptors[0].Group()); cfg.Size != 0 && cfg.Size != n {
 		return fmt.Errorf("%s holds a cluster of %d acceptors to a group, not %d: choose another folder", cfg.Dir, n, cfg.Size)
 	}
 	for _, name := range cfg.Services {

@@ -26,7 +26,6 @@ type watcher struct {
 // An overview is the cluster at one moment. It is never changed.
 type overview struct {
 	At        time.Time              `json:"at"`
-	Majority  int                    `json:"majority"`
 	Acceptors []acceptor             `json:"acceptors"`
 	Services  []admin.ServiceSummary `json:"services"` // worst first
 	History   []point                `json:"history"`
@@ -37,9 +36,11 @@ type overview struct {
 
 type acceptor struct {
 	admin.Answer[admin.Status]
-	Group int           `json:"group"`
-	Sync  time.Duration `json:"sync_p99_ns"`
-	Rate  float64       `json:"rate"`
+	Group    int           `json:"group"`
+	Size     int           `json:"size"` // of its group
+	Majority int           `json:"majority"`
+	Sync     time.Duration `json:"sync_p99_ns"`
+	Rate     float64       `json:"rate"`
 }
 
 type inDoubt struct {
@@ -73,13 +74,13 @@ func (w *watcher) sample(ctx context.Context) {
 		wg      sync.WaitGroup
 		pending []admin.Answer[admin.Pending]
 	)
-	o := &overview{At: time.Now(), Majority: w.client.Majority(), History: []point{}}
+	o := &overview{At: time.Now(), History: []point{}}
 	wg.Go(func() { pending = w.client.Pending(ctx, inDoubtAfter) })
 	statuses := w.client.Status(ctx)
 	wg.Wait()
 
 	for _, a := range statuses {
-		o.Acceptors = append(o.Acceptors, acceptor{Answer: a, Group: int(a.Group())})
+		o.Acceptors = append(o.Acceptors, acceptor{Answer: a, Group: int(a.Group()), Size: w.client.SizeOf(a.Group()), Majority: w.client.Majority(a.Group())})
 	}
 	o.Services = admin.SummariseServices(statuses)
 	slices.SortStableFunc(o.Services, func(x, y admin.ServiceSummary) int {

@@ -16,6 +16,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 // An Operator speaks to a cluster with its authority, and so needs no credential of its own.
@@ -82,10 +83,15 @@ func (o Operator) tell(ctx context.Context, a *config.Authority) (Publication, e
 			continue
 		}
 		p.Behind = append(p.Behind, answer.Acceptor)
-		if behind[answer.Group()]++; behind[answer.Group()] > a.GroupSize/2 {
+		if behind[answer.Group()]++; !majorityWithout(a, answer.Group(), behind[answer.Group()]) {
 			why := cmp.Or(answer.Error, "it has another list")
 			err = fmt.Errorf("the change is signed, but no majority of group %d has saved it: run this again (acceptor %d: %s)", answer.Group(), answer.Acceptor, why)
 		}
 	}
 	return p, err
+}
+
+// majorityWithout reports whether a group has a majority without some of its members.
+func majorityWithout(a *config.Authority, g protocol.GroupID, members int) bool {
+	return a.SizeOf(g)-members >= quorum.Majority(a.SizeOf(g))
 }

@@ -41,7 +41,7 @@ func (o Operator) FinishRotation(ctx context.Context, force bool) (issuing pki.K
 			return err
 		}
 		// The last list of a rotation may drop revocations, so it must not be signed in ignorance of one.
-		if err := l.checkMajorities(a.GroupSize); err != nil {
+		if err := l.checkMajorities(a); err != nil {
 			return err
 		}
 		return a.FinishRotation()
@@ -49,10 +49,10 @@ func (o Operator) FinishRotation(ctx context.Context, force bool) (issuing pki.K
 	return issuing, p, err
 }
 
-func (l Ledger) checkMajorities(groupSize int) error {
+func (l Ledger) checkMajorities(a *config.Authority) error {
 	silent := map[protocol.GroupID]int{}
 	for _, answer := range admin.Silent(l.Views) {
-		if silent[answer.Group()]++; silent[answer.Group()] > groupSize/2 {
+		if silent[answer.Group()]++; !majorityWithout(a, answer.Group(), silent[answer.Group()]) {
 			return fmt.Errorf("nothing was changed, since no majority of group %d answers: run this again (acceptor %d: %s)", answer.Group(), answer.Acceptor, answer.Error)
 		}
 	}

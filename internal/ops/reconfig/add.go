@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 // errNumberTaken means that other machines were added under the same group number first.
@@ -19,23 +20,23 @@ var errNumberTaken = errors.New("other machines have been added under this group
 // Add brings a newly formatted group into service. It waits for the machines to be started, and
 // returns once clients are sending them transactions.
 func (o *Operator) Add(ctx context.Context, members []config.Acceptor) error {
-	id := members[0].Group()
+	id, majority := members[0].Group(), quorum.Majority(len(members))
 	o.Client.Introduce(members)
 	return o.repeat(ctx, func(s survey) (bool, error) {
 		g, known := s.Group(id)
 		for m, host := range g.Hosts {
-			if host.Generation == members[m].Generation && host.Address != members[m].Address {
+			if len(g.Hosts) != len(members) || host.Generation == members[m].Generation && host.Address != members[m].Address {
 				return false, refuse("%w, %d", errNumberTaken, id)
 			}
 		}
 		switch {
 		case g.Stage > protocol.Active:
 			return false, refuse("group %d is %s, and never serves again", id, g.Stage)
-		case admin.Count(s.Acceptors, id, func(st *admin.Status) bool { return st.Epoch != "" }) >= o.Client.Majority():
+		case admin.Count(s.Acceptors, id, func(st *admin.Status) bool { return st.Epoch != "" }) >= majority:
 			o.say("active", "group %d is taking transactions", id)
 			return true, nil
-		case !known || s.serving(id) < o.Client.Majority():
-			o.say("starting", "%d of group %d's %d acceptors are serving; waiting for %d", s.serving(id), id, len(members), o.Client.Majority())
+		case !known || s.serving(id) < majority:
+			o.say("starting", "%d of group %d's %d acceptors are serving; waiting for %d", s.serving(id), id, len(members), majority)
 		case g.Stage == protocol.Active:
 			o.Client.Amend(ctx, g)
 		default:
@@ -43,6 +44,16 @@ func (o *Operator) Add(ctx context.Context, members []config.Acceptor) error {
 		}
 		return false, nil
 	})
+}
+
+// checkSize refuses a group that some acceptor would ignore. Its own group could then never finish retiring.
+func (s survey) checkSize(size int) error {
+	for _, a := range s.Acceptors {
+		if a.View != nil && !a.View.AnyGroupSize && s.Size(a.Group()) != size {
+			return refuse("acceptor %d runs a release in which all groups have one size; upgrade every acceptor, service and client first", a.Acceptor)
+		}
+	}
+	return nil
 }
 
 // admit makes a joining group active, if nothing stands in the way.
@@ -59,7 +70,7 @@ func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) {
 			claim, ok := theirs.Layout().Group(g.ID)
 			return ok && claim.Token == g.Token
 		})
-		if inService := other.Stage == protocol.Active || other.Stage == protocol.Retiring; inService && claims < o.Client.Majority() {
+		if inService := other.Stage == protocol.Active || other.Stage == protocol.Retiring; inService && claims < o.Client.Majority(other.ID) {
 			o.say("enrolling", "waiting for a majority of group %d to record group %d", other.ID, g.ID)
 			return
 		}
@@ -89,7 +100,7 @@ func (o *Operator) lateServices(s survey, id protocol.GroupID) []string {
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return reached[name] >= o.Client.Majority() })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return reached[name] >= o.Client.Majority(id) })
 }
 
 func someOf(names []string) string {

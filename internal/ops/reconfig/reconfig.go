@@ -26,6 +26,8 @@ type Operator struct {
 	Client *admin.Client  // with a Timeout, or one silent acceptor would stop the change
 	Report func(Progress) // told whenever there is something new to say
 
+	AcceptZoneRisk bool // allows a group that the loss of one zone would stop
+
 	said Progress
 }
 

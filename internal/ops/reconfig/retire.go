@@ -42,8 +42,8 @@ func (o *Operator) Retire(ctx context.Context, id protocol.GroupID) error {
 			o.say("closing", "%d epochs to close, once the ids already minted have had their time to be submitted", epochs)
 		case inDoubt > 0:
 			o.say("closing", "%d transactions are in doubt since a majority of the disks were lost; see `keelwright pending` and `keelwright force --help`", inDoubt)
-		case s.serving(successor) < o.Client.GroupSize():
-			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", o.Client.GroupSize(), successor, s.serving(successor))
+		case s.serving(successor) < s.Size(successor):
+			o.say("handing over", "waiting for %d of group %d's acceptors, and %d are serving", s.Size(successor), successor, s.serving(successor))
 		case lists > 0:
 			o.say("handing over", "%d lists of outcomes to copy to group %d", lists, successor)
 		default:
@@ -65,19 +65,19 @@ func (o *Operator) planRetirement(s survey, id protocol.GroupID) (protocol.Group
 		return g, refuse("there is no group %d", id)
 	case g.Stage == protocol.Joining:
 		return g, refuse("group %d is still joining; finish adding it first", id)
-	case g.Stage == protocol.Active && s.serving(id) < o.Client.Majority():
-		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.serving(id), o.Client.Majority())
+	case g.Stage == protocol.Active && s.serving(id) < o.Client.Majority(id):
+		return g, refuse("group %d has %d acceptors serving, and needs %d to close its epochs", id, s.serving(id), o.Client.Majority(id))
 	}
 	reason := noSuccessor(s.Layout, id)
 	for _, successor := range slices.Backward(s.Groups) {
 		if successor.ID <= id || successor.Stage != protocol.Active {
 			continue
 		}
-		if s.serving(successor.ID) >= o.Client.GroupSize() {
+		if s.serving(successor.ID) >= o.Client.SizeOf(successor.ID) {
 			g.Stage, g.Successor = protocol.Retiring, max(g.Successor, successor.ID)
 			return g, nil
 		}
-		reason = refuse("group %d would be the successor, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", successor.ID, s.serving(successor.ID), o.Client.GroupSize())
+		reason = refuse("group %d would be the successor, but has %d acceptors serving and needs %d to keep outcomes safe from a bad disk; repair or replace the others first", successor.ID, s.serving(successor.ID), o.Client.SizeOf(successor.ID))
 	}
 	if g.Stage == protocol.Retiring {
 		return g, nil
@@ -102,7 +102,7 @@ func noSuccessor(l protocol.Layout, id protocol.GroupID) error {
 // group's members to confirm. That cannot be for ever, since one that dies now can no longer be replaced.
 func (o *Operator) successorKnows(ctx context.Context, s survey, id protocol.GroupID, patience *int) bool {
 	successor := s.Successor(id, protocol.Retired)
-	if admin.Count(o.Client.Amend(ctx), successor, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.Client.Majority() {
+	if admin.Count(o.Client.Amend(ctx), successor, func(theirs *admin.Groups) bool { return theirs.Layout().Retired(id) }) < o.Client.Majority(successor) {
 		o.say("confirming", "waiting for group %d to hear that it now answers for group %d", successor, id)
 		return false
 	}

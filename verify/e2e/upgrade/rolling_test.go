@@ -40,6 +40,7 @@ func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 			stop := b.run()
 			defer stop()
 			b.awaitProgress("the start")
+			b.refuseSix(current)
 
 			// Every other process crashes, so that the new build recovers the old one's work. The two sequences differ in which.
 			for i, name := range sequence {
@@ -51,6 +52,9 @@ func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 				b.start(name, current, slices.Contains(clients, name))
 				b.await("the cluster after the upgrade of "+name, b.whole)
 				b.awaitProgress("the upgrade of " + name)
+			}
+			if sequence[0] == acceptors[0] {
+				b.moveToSix(current)
 			}
 			stop()
 			b.checkKeysAndOutcomes()

@@ -25,11 +25,11 @@ func analyse(run *history.Run, h *history.History) (*Report, error) {
 	seconds := (run.End.Sub(run.Start) + time.Second - 1) / time.Second
 	a := &analysis{run, conditions, &Report{Name: run.Name, Seed: run.Seed, Scenario: run.Scenario, Seconds: make([]Second, seconds)}}
 	for _, back := range run.Returns {
-		took := back.CaughtUp.Sub(back.At)
+		took := millis(back.CaughtUp.Sub(back.At))
 		if back.CaughtUp == history.Never {
-			took = forever
+			took = infinite
 		}
-		a.report.CatchUp = max(a.report.CatchUp, millis(took))
+		a.report.CatchUp = max(a.report.CatchUp, took)
 	}
 
 	// The two fill in different fields.

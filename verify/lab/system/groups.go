@@ -141,7 +141,7 @@ func reseed(nodes []Node, acceptors []config.Acceptor) error {
 		if err != nil {
 			return err
 		}
-		p.Acceptors = acceptors
+		p.SetAcceptors(acceptors)
 		if err := p.Save(n.Profile() + ".new"); err != nil {
 			return err
 		}

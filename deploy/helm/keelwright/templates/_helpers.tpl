@@ -15,11 +15,13 @@ helm.sh/chart: {{ .Chart.Name }}-{{ .Chart.Version }}
 {{- define "keelwright.acceptors" -}}
 all:
 {{- range $group := .Values.groups }}
-{{- range $member := until (int $.Values.groupSize) }}
+{{- $size := int (include "keelwright.size" (list $ $group)) }}
+{{- range $member := until $size }}
 {{- $id := add (mul 16 $group) $member }}
   - id: "{{ $id }}"
     name: {{ $.Release.Name }}-acceptor-{{ $id }}
     group: "{{ int $group }}"
+    size: {{ $size }}
     {{- with $.Values.zones }}
     zone: {{ index . (mod $member (len .)) | quote }}
     {{- end }}
@@ -55,6 +57,16 @@ imagePullPolicy: {{ .Values.image.pullPolicy }}
 env:
   - {name: KEELWRIGHT_PROFILE, value: /etc/keelwright/profile.toml}
 {{ include "keelwright.confined" . }}
+{{- end }}
+
+{{/* A group's size, from a list of the chart's context and the group's number. Only an upgrade may leave it unsaid. */}}
+{{- define "keelwright.size" -}}
+{{- $values := (first .).Values }}
+{{- $size := get ($values.groupSizes | default dict) (toString (int (last .))) | default $values.groupSize }}
+{{- if not (or $size (first .).Release.IsUpgrade) }}
+{{- fail "set groupSize to the number of acceptors that `keelwright init` was given: 6 for production, or 3 for a release that was installed without it" }}
+{{- end }}
+{{- int ($size | default 3) }}
 {{- end }}
 
 {{/* These take a list of the chart's context and a pod's name. */}}

@@ -1,6 +1,7 @@
 {{- /* A group of one has no member to spare, and a budget would keep its node from ever being drained. */ -}}
-{{- if gt (int .Values.groupSize) 1 }}
 {{- range .Values.groups }}
+{{- $size := int (include "keelwright.size" (list $ .)) }}
+{{- if gt $size 1 }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -8,7 +9,7 @@ metadata:
   name: {{ $.Release.Name }}-group-{{ int . }}
   labels: {{- include "keelwright.labels" $ | nindent 4 }}
 spec:
-  minAvailable: {{ sub $.Values.groupSize 1 }}
+  minAvailable: {{ sub $size 1 }}
   selector:
     matchLabels:
       {{- include "keelwright.selector" $ | nindent 6 }}

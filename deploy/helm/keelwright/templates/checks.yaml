@@ -5,8 +5,19 @@
 {{- end }}
 
 {{- $zones := len .Values.zones }}
-{{- if and (gt $zones 0) (lt $zones 3) (gt (int .Values.groupSize) 1) (eq .Values.spread.zones "required") }}
-{{- fail "with fewer than three zones, one holds a majority of each group, and losing it stops every transaction: list three zones, or accept that with spread.zones=preferred" }}
+{{- range $group := .Values.groups }}
+{{- $size := int (include "keelwright.size" (list $ $group)) }}
+{{- if and $zones (gt $size 1) (eq $.Values.spread.zones "required") }}
+{{- $most := div (add $size $zones -1) $zones }}
+{{- if ge (mul 2 $most) $size }}
+{{- fail (printf "one zone would have %d of group %d's %d acceptors, and losing it would stop the group: list three zones, or four for a group of four, or accept that with spread.zones=preferred" $most (int $group) $size) }}
+{{- end }}
+{{- end }}
+{{- with lookup "policy/v1" "PodDisruptionBudget" $.Release.Namespace (printf "%s-group-%d" $.Release.Name (int $group)) }}
+{{- if ne (add1 .spec.minAvailable) $size }}
+{{- fail (printf "by its disruption budget group %d has %d acceptors, and a group cannot be resized to %d: set groupSize or groupSizes to what it has, and to change size add a group and retire this one" (int $group) (add1 .spec.minAvailable) $size) }}
+{{- end }}
+{{- end }}
 {{- end }}
 
 {{- with .Values.certManager }}

@@ -33,11 +33,12 @@ async function get(path) {
 
 // health is that of the worst group, and then of the services. An acceptor serves only while it
 // reaches a majority.
-function health({acceptors, majority, services}) {
+function health({acceptors, services}) {
   const groups = Map.groupBy(acceptors, a => a.group);
-  const [group, serving] = [...groups].map(([id, members]) => [id, members.filter(a => a.view?.serving).length])
-    .reduce((worst, next) => next[1] < worst[1] ? next : worst);
-  const size = 2 * majority - 1, where = groups.size > 1 ? ` in group ${group}` : '';
+  const {group, size, majority, serving} = [...groups.values()]
+    .map(members => ({...members[0], serving: members.filter(a => a.view?.serving).length}))
+    .reduce((worst, next) => next.serving / next.size < worst.serving / worst.size ? next : worst);
+  const where = groups.size > 1 ? ` in group ${group}` : '';
   const down = services.filter(s => s.state === 'down');
   const absent = down.length === 1 ? `${down[0].name} is down` : `${count(down.length)} services are down`;
   if (serving === size && down.length) return pill('warn', `Degraded: ${absent}; all ${acceptors.length} acceptors are serving`);
@@ -120,7 +121,8 @@ function showOverview(o) {
     {key: 'p99_ns', name: '99th percentile', tone: 'second'},
   ], duration, 1e6);
 
-  show('quorum', `deciding takes ${o.majority} of a group's ${2 * o.majority - 1}`);
+  const quorums = new Set(o.acceptors.map(a => `${a.majority} of a group's ${a.size}`));
+  show('quorum', `deciding takes ${[...quorums].join(', or ')}`);
   show('acceptors', table(
     ['Acceptor', 'State', 'Disk', 'Round trip to peers', ['Sync, p99', 'number'], ['Commits a second', 'number'], ['In flight', 'number'], ['Clients', 'number']],
     o.acceptors.map(acceptorRow)));
