@@ -83,7 +83,11 @@ func (c *Cluster) prepare(ctx context.Context, cfg Config) (err error) {
 }
 
 func create(cfg Config) (*config.Authority, error) {
-	addresses, err := FreeAddresses(cmp.Or(cfg.Size, 3))
+	size := cmp.Or(cfg.Size, 3)
+	if err := config.CheckGroupSize(size); err != nil { // before that many ports are taken
+		return nil, err
+	}
+	addresses, err := FreeAddresses(size)
 	if err != nil {
 		return nil, err
 	}
@@ -190,9 +194,6 @@ func (c *Cluster) Stop() (err error) {
 // FreeAddresses returns loopback addresses for n acceptors. Their ports are below the range that
 // the kernel hands out by itself, so they are likely to stay free while an acceptor is down.
 func FreeAddresses(n int) (addresses []string, err error) {
-	if err := config.CheckGroupSize(n); err != nil {
-		return nil, err
-	}
 	span := portSpan()
 	for range 1000 {
 		twin := firstPort + rand.IntN(span)
