@@ -64,7 +64,7 @@ func TestHalfOfAGroupIsNoMajorityForAnyCommand(t *testing.T) {
 	c.kill(3)
 	c.eventually(fleetStatus, "0 of 4 acceptors are serving; deciding takes 3")
 	c.fails(revoke, "no majority of group 0")
-	c.fails("replace c --acceptor 3 --with "+c.spare[0], "needs 3")
+	c.fails("replace c --acceptor 3 --with "+c.spare[0], "refused: no acceptor is serving")
 	c.serve(2, "")
 	c.eventually(revoke, "saved by acceptors 0, 1, 2")
 }

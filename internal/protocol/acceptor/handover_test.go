@@ -132,6 +132,7 @@ func TestARetiringMemberTakesOnNothing(t *testing.T) {
 func TestRetiringTakesWideQuorumsOfBothGroups(t *testing.T) {
 	b := newBench()
 	b.inherit()
+	b.hear(2, 0, layoutOf(2, protocol.Active, 0)) // as on connecting; it tells the successor's size
 	b.hear(1, 1, layoutOf(1, protocol.Retiring, 2))
 	b.run()
 	for m := range protocol.Member(3) {

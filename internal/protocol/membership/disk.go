@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 // A Disk is what an acceptor knows about its own disk, and how far it has seen its peers' logs reach.
@@ -114,7 +115,8 @@ func (d *Disk) BecomeInformed(memberZeroIsUp bool) bool {
 	return informed
 }
 
-// Joined reports whether we have heard from enough members to know which lists we lack.
+// Joined reports whether we have heard from enough members to know which lists we lack. In a group of six the others
+// can be a wide quorum without one of them, so the first replacement for a lost zone does not wait for the second.
 func (d *Disk) Joined(informed bool) bool {
-	return d.HasEveryCatalog() || informed && d.catalogs.Count()+1 > len(d.seen)/2
+	return d.HasEveryCatalog() || d.catalogs.Count() >= quorum.WideSize(len(d.seen)) || informed && d.catalogs.Count()+1 > len(d.seen)/2
 }
