@@ -20,7 +20,7 @@ import (
 func (g *group) addGroup() *group {
 	prepared, done := make(chan struct{}), make(chan error, 1)
 	announce := sync.OnceFunc(func() { close(prepared) })
-	p := must(reconfig.NewProvisioner(g.Folder, time.Second, func(p reconfig.Progress) {
+	p := must(reconfig.NewProvisioner(g.Folder, time.Second, false, func(p reconfig.Progress) {
 		if p.Step == "prepared" {
 			announce()
 		}
@@ -48,7 +48,7 @@ func (g *group) servingIn1() int {
 
 // retire does what `keelwright retire --group 0` does, switches that group off, and returns the steps that were reported.
 func (g *group) retire() (steps []string) {
-	p := must(reconfig.NewProvisioner(g.Folder, time.Second, func(p reconfig.Progress) { steps = append(steps, p.Step) }))
+	p := must(reconfig.NewProvisioner(g.Folder, time.Second, false, func(p reconfig.Progress) { steps = append(steps, p.Step) }))
 	check(p.Retire(g.within(patience), 0))
 	for _, m := range g.members {
 		m.stop()
