@@ -22,6 +22,7 @@
 // A segment is a run of batches, one for each Sync, followed by zeros or by
 // whatever an earlier use of the file left. A batch starts on a block boundary
 // and is padded to one, so no write touches a block that holds a synced record.
+// There may be blocks between two batches that a reader passes over; see pack.go.
 //
 //	batch     | salt:8 | first:8 | length:8 | records' checksum:4 | header's checksum:4 | record ... | padding |
 //	record    | length:uvarint | bytes |
