@@ -104,3 +104,24 @@ func TestReadingTheLedgerOftenHoldsNoWorkBack(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLogIsSealedSoonAfterTheLastSyncAndNotBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := vfs.NewMem()
+		db := open(t, mem, nil)
+		work := func(syncs int) {
+			for range syncs {
+				time.Sleep(maintainEvery * 7 / 10)
+				check(t, db.Update(t.Context(), "s", add(1)))
+			}
+		}
+		work(30) // by which time the log has its spare
+		manifest := string(contents(t, mem, "db/log/manifest"))
+		if work(30); string(contents(t, mem, "db/log/manifest")) != manifest {
+			t.Error("the log was sealed while it was in use")
+		}
+		if time.Sleep(checkpointEvery + 1); string(contents(t, mem, "db/log/manifest")) == manifest {
+			t.Error("the idle log was not sealed")
+		}
+	})
+}

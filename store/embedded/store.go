@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -195,6 +196,7 @@ func (db *DB) Sync(context.Context) error {
 	if err := db.err(); err != nil {
 		return err
 	}
+	db.syncedAt.Store(int64(time.Since(db.opened)))
 	_, err := db.log.Sync()
 	return db.check(err)
 }
