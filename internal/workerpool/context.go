@@ -13,6 +13,7 @@ type Context struct {
 
 	pool     interface{ aboutToBlock(*Context) }
 	isSync   bool
+	mayHold  bool // set before the job begins
 	detached bool // touched only by the job's worker
 
 	mu        *sync.Mutex // the pool's, which guards the rest
@@ -59,3 +60,18 @@ func (x *Context) Cancel() {
 // Detach is called by the job's worker. It says that the job goes on after the worker has left it,
 // until it is passed to [Pool.Finish].
 func (x *Context) Detach() { x.detached = true }
+
+type mayHoldKey struct{}
+
+// Value implements [context.Context].
+func (x *Context) Value(key any) any {
+	if key == (mayHoldKey{}) {
+		return x.mayHold
+	}
+	return x.Context.Value(key)
+}
+
+// MayHoldThread reports whether a sync with this context may keep its thread while it waits, for a moment. That may
+// leave no thread in Go's poller to serve the rest of the program. So it is allowed only once after each
+// time that the thread has come from there, and never if it is the only one.
+func MayHoldThread(ctx context.Context) bool { return ctx.Value(mayHoldKey{}) == true }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright"
 )
@@ -189,16 +188,6 @@ func (db *DB) Forget(_ context.Context, floors []keelwright.Epoch) error {
 		}
 	}
 	return nil
-}
-
-// Sync implements [keelwright.Store].
-func (db *DB) Sync(context.Context) error {
-	if err := db.err(); err != nil {
-		return err
-	}
-	db.syncedAt.Store(int64(time.Since(db.opened)))
-	_, err := db.log.Sync()
-	return db.check(err)
 }
 
 // append logs a record. The caller carries it out before letting go of db.mu.

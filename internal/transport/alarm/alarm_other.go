@@ -30,6 +30,9 @@ const CanSleep = false
 // Sleep waits for at least d.
 func Sleep(d time.Duration) { time.Sleep(d) }
 
+// Hold returns at once, as it may anywhere. Here no wait is hidden from Go's scheduler.
+func Hold(time.Duration) {}
+
 // A Sleeper sleeps without blocking a thread.
 type Sleeper struct{}
 

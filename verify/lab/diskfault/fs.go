@@ -186,7 +186,7 @@ var errUnsynced = errors.New("diskfault: a durable write follows plain writes th
 
 // WriteDurably implements [direct.File]. A modelled disk makes the same system calls as a real one,
 // and then has its timer wake the process as the disk's interrupt would.
-func (f *file) WriteDurably(p []byte, offset int64) (err error) {
+func (f *file) WriteDurably(p []byte, offset int64, hold time.Duration) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.unsynced {
@@ -196,18 +196,13 @@ func (f *file) WriteDurably(p []byte, offset int64) (err error) {
 		return err
 	}
 	f.disk.controls.syncs.Add(1)
-	if err := direct.WriteDurably(f.File, p, offset); err != nil {
+	if err := direct.WriteDurably(f.File, p, offset, hold); err != nil {
 		return err
 	}
 	// The undo log outlasts the delay, so that a power loss during it loses the write.
 	time.Sleep(time.Duration(f.disk.controls.syncDelay.Load()))
-	if f.disk.syncTime > 0 {
-		if f.sleeper == nil {
-			if f.sleeper, err = alarm.NewSleeper(); err != nil {
-				return err
-			}
-		}
-		f.sleeper.Sleep(f.disk.syncTime + blockLateness)
+	if err := f.awaitModel(hold); err != nil {
+		return err
 	}
 	if f.undo == nil {
 		return nil
@@ -215,7 +210,27 @@ func (f *file) WriteDurably(p []byte, offset int64) (err error) {
 	return f.undo.reset()
 }
 
-// blockLateness is how much longer than asked block takes, since the kernel lets a sleep end late.
+// awaitModel lets a modelled write's time pass as the real writer would: on the thread for at most hold, and then in the poller.
+func (f *file) awaitModel(hold time.Duration) (err error) {
+	left := f.disk.syncTime
+	if hold > 0 && left > 0 {
+		began := time.Now()
+		alarm.Hold(min(left, hold))
+		left -= time.Since(began)
+	}
+	if left <= 0 {
+		return nil
+	}
+	if f.sleeper == nil {
+		if f.sleeper, err = alarm.NewSleeper(); err != nil {
+			return err
+		}
+	}
+	f.sleeper.Sleep(left + blockLateness)
+	return nil
+}
+
+// blockLateness is how much longer than asked block and alarm.Hold take, since the kernel lets a sleep end late.
 // The same disk should be no quicker for being waited for in another way.
 const blockLateness = 50 * time.Microsecond
 

@@ -8,6 +8,7 @@ package direct
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,13 +18,16 @@ type File interface {
 	vfs.File
 	// WriteDurably returns once p is on disk. It promises nothing about earlier writes, and must not
 	// be called concurrently.
-	WriteDurably(p []byte, offset int64) error
+	//
+	// For the time hold it waits on its thread, as if it were computing, which is cheaper still than the
+	// poller. Nothing else can use that thread meanwhile, so hold should be 0, or a millisecond at most.
+	WriteDurably(p []byte, offset int64, hold time.Duration) error
 }
 
 // WriteDurably uses f's method of that name, if it has one, and otherwise writes and syncs.
-func WriteDurably(f vfs.File, p []byte, offset int64) error {
+func WriteDurably(f vfs.File, p []byte, offset int64, hold time.Duration) error {
 	if f, ok := f.(File); ok {
-		return f.WriteDurably(p, offset)
+		return f.WriteDurably(p, offset, hold)
 	}
 	return writeAndSync(f, p, offset)
 }
@@ -49,12 +53,12 @@ type file struct {
 // errUnsuitable means that a write was not begun, and must be made in the plain way.
 var errUnsuitable = errors.New("not suitable for an asynchronous write")
 
-func (f *file) WriteDurably(p []byte, offset int64) error {
+func (f *file) WriteDurably(p []byte, offset int64, hold time.Duration) error {
 	if !f.tried {
 		f.tried, f.writer = true, openWriter(f.path)
 	}
 	if f.writer != nil {
-		if err := f.writer.write(p, offset); err != errUnsuitable {
+		if err := f.writer.write(p, offset, hold); err != errUnsuitable {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -33,6 +34,12 @@ func prewritten(t testing.TB, size int) (File, string) {
 
 // Asynchronous writes bypass the page cache and plain ones do not, and a reader must see both.
 func TestEveryWriteIsReadBack(t *testing.T) {
+	for _, hold := range []time.Duration{0, time.Nanosecond, time.Second} {
+		t.Run(hold.String(), func(t *testing.T) { writeAndReadBack(t, hold) })
+	}
+}
+
+func writeAndReadBack(t *testing.T, hold time.Duration) {
 	want := make([]byte, 1<<20)
 	f, path := prewritten(t, len(want))
 	random := rand.NewChaCha8([32]byte{})
@@ -43,7 +50,7 @@ func TestEveryWriteIsReadBack(t *testing.T) {
 		random.Read(p)
 		want = append(want, make([]byte, max(0, w.offset+w.length-len(want)))...)
 		copy(want[w.offset:], p)
-		if err := f.WriteDurably(p, int64(w.offset)); err != nil {
+		if err := f.WriteDurably(p, int64(w.offset), hold); err != nil {
 			t.Fatal(err)
 		}
 		if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {

@@ -50,7 +50,7 @@ func openWriter(path string) *writer {
 	return nil
 }
 
-func (w *writer) write(p []byte, offset int64) error {
+func (w *writer) write(p []byte, offset int64, hold time.Duration) error {
 	length, began := int64(len(p)), time.Now()
 	if length > maxWrite || (length|offset)%alignment != 0 || offset+length > w.size || began.Before(w.plainUntil) {
 		return errUnsuitable
@@ -62,7 +62,7 @@ func (w *writer) write(p []byte, offset int64) error {
 	if time.Since(began) >= slowSubmission {
 		w.plainUntil = time.Now().Add(plainFor)
 	}
-	n, err := w.queue.await()
+	n, err := w.queue.await(hold)
 	switch {
 	case err == unix.EINVAL: // the disk wants another alignment, and wrote nothing
 		w.size = 0
@@ -89,7 +89,7 @@ type queue struct {
 	request request
 	pointer *request // io_submit takes an array of these
 	event   event
-	noWait  unix.Timespec
+	timeout unix.Timespec // of io_getevents
 	collect func(uintptr) bool
 	errno   unix.Errno // of io_getevents
 }
@@ -171,8 +171,11 @@ func (q *queue) submit(fd uint32, p []byte, offset int64) bool {
 }
 
 // await returns the result of the write that was submitted.
-func (q *queue) await() (written int64, err error) {
-	switch err := q.poller.Read(q.collect); {
+func (q *queue) await(hold time.Duration) (written int64, err error) {
+	if q.timeout = unix.NsecToTimespec(int64(hold)); hold == 0 || !q.collectEvent(0) {
+		err = q.poller.Read(q.collect)
+	}
+	switch {
 	case err != nil:
 		q.errno = unix.EBADF
 		return 0, err
@@ -188,7 +191,8 @@ func (q *queue) await() (written int64, err error) {
 // there is no need to read it.
 func (q *queue) collectEvent(uintptr) bool {
 	for {
-		n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&q.event)), uintptr(unsafe.Pointer(&q.noWait)), 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&q.event)), uintptr(unsafe.Pointer(&q.timeout)), 0)
+		q.timeout = unix.Timespec{} // also after a signal, which may be the runtime asking for the thread
 		if errno != unix.EINTR {
 			q.errno = errno
 			return errno != 0 || n == 1

@@ -22,10 +22,10 @@ func TestAWholeBlockIsWrittenAsynchronouslyAndDurably(t *testing.T) {
 	if flags, err := unix.FcntlInt(uintptr(w.fd), unix.F_GETFL, 0); err != nil || flags&unix.O_DSYNC == 0 {
 		t.Errorf("the flags are %#x (%v), so a write would end before it was on disk", flags, err)
 	}
-	if err := w.write(make([]byte, block), block); err != nil {
+	if err := w.write(make([]byte, block), block, 0); err != nil {
 		t.Error(err)
 	}
-	if err := w.write(make([]byte, block), 2*block); err != errUnsuitable {
+	if err := w.write(make([]byte, block), 2*block, 0); err != errUnsuitable {
 		t.Errorf("a write that extends the file gave %v", err)
 	}
 }

@@ -2,8 +2,10 @@
 
 package direct
 
+import "time"
+
 type writer struct{}
 
-func openWriter(string) *writer           { return nil }
-func (*writer) write([]byte, int64) error { return errUnsuitable }
-func (*writer) close() error              { return nil }
+func openWriter(string) *writer                          { return nil }
+func (*writer) write([]byte, int64, time.Duration) error { return errUnsuitable }
+func (*writer) close() error                             { return nil }
