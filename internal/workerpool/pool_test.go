@@ -150,6 +150,21 @@ func TestQuickJobsNeedNoWorkerOfTheirOwn(t *testing.T) {
 	})
 }
 
+func TestOnlyTheFirstSyncAfterAWakeUpMayHoldTheThread(t *testing.T) {
+	for threads, want := range map[int][]bool{1: {false, false, false}, 2: {false, true, false}} {
+		withPool(t, func(t *testing.T, s *rig) {
+			var got []bool
+			note := func(ctx context.Context) { got = append(got, MayHoldThread(ctx)) }
+			s.threads = threads
+			s.finish(0, s.job(syncJob, note)) // on a worker
+			s.Lender = new(fakeLender)
+			if s.finish(0, s.job(syncJob, note), s.job(syncJob, note)); !slices.Equal(got, want) {
+				t.Errorf("with %d threads the syncs were told %v, want %v", threads, got, want)
+			}
+		})
+	}
+}
+
 func TestAJobThatBlocksABorrowedGoroutineHoldsUpNothing(t *testing.T) {
 	withPool(t, func(t *testing.T, s *rig) {
 		l, release := new(fakeLender), make(chan struct{})

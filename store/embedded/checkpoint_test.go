@@ -108,7 +108,9 @@ func TestReadingTheLedgerOftenHoldsNoWorkBack(t *testing.T) {
 func TestTheLogIsSealedSoonAfterTheLastSyncAndNotBefore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mem := vfs.NewMem()
-		db := open(t, mem, nil)
+		db, err := Open("db", nil, WithFS(mem))
+		check(t, err)
+		defer db.Close()
 		work := func(syncs int) {
 			for range syncs {
 				time.Sleep(maintainEvery * 7 / 10)

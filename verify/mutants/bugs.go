@@ -68,7 +68,7 @@ var basicBugs = []bug{
 		{protocol, "p.AskInTurn(&tx.Route, p.ask(tx))", "p.onDecision(protocol.Decision{ID: tx.id, Outcome: protocol.Aborted})"},
 	}},
 	{"store-never-syncs", "The embedded store's Sync does nothing.", []edit{
-		{store, "_, err := db.log.Sync()\n\treturn db.check(err)", "return nil"},
+		{store, "_, err := db.log.SyncHolding(hold)", "_, err := hold, error(nil)"},
 	}},
 
 	// A store's part in recovery.
