@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"database/sql"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -31,29 +30,11 @@ type line interface {
 }
 
 // resetSession keeps what one part has done to a session of the store's from reaching the next.
-var (
-	resetSession  = resetSettings.do(finishReset)
-	resetSettings = scriptOf(`RESET ALL`, `RESET SESSION AUTHORIZATION`, `RESET ROLE`)
-)
+var resetSession = scriptOf(`RESET ALL`, finishReset)
 
-const finishReset = `SELECT pg_advisory_unlock_all(), current_setting('synchronous_standby_names'), current_setting('fsync')`
-
-// A direct connection is one that only the store is using.
-type direct struct{ *pgx.Conn }
-
-// send has the statements planned afresh, since a plan that was made while the fence was empty would scan all of it.
-func (d direct) send(ctx context.Context, s script) (row []string, _ error) {
-	results, err := d.PgConn().Exec(ctx, s.String()).ReadAll()
-	if err = confirmed(d.Conn, err); err != nil {
-		return nil, err
-	}
-	for _, result := range results {
-		for _, value := range slices.Concat(result.Rows...) {
-			row = append(row, string(value))
-		}
-	}
-	return row, nil
-}
+// finishReset takes back what RESET ALL leaves. Its last two columns decide whether what came before it is durable.
+const finishReset = `SELECT pg_catalog.num_nulls(pg_catalog.set_config('session_authorization', NULL, false), pg_catalog.set_config('role', NULL, false),
+	pg_catalog.pg_advisory_unlock_all()), pg_catalog.current_setting('synchronous_standby_names'), pg_catalog.current_setting('fsync')`
 
 // A pooled connection is in the hands of database/sql, which gives it back to the pool as soon as the driver calls it bad.
 // So it is touched only through withPgx, which fails from then on.

@@ -10,6 +10,7 @@ import (
 type statement struct {
 	sql  string
 	args []string
+	once bool // its text will not come again
 }
 
 // A script is the statements of one round trip. The server skips those that follow one that fails.
@@ -17,7 +18,12 @@ type script []statement
 
 // do returns the script with a statement added.
 func (s script) do(sql string, args ...string) script {
-	return append(s[:len(s):len(s)], statement{sql, args})
+	return append(s[:len(s):len(s)], statement{sql: sql, args: args})
+}
+
+// doOnce is for a statement that cannot take arguments, and has a value in its text.
+func (s script) doOnce(sql string) script {
+	return append(s[:len(s):len(s)], statement{sql: sql, once: true})
 }
 
 func scriptOf(statements ...string) script {
