@@ -32,9 +32,10 @@ type code struct {
 	constraining bool // some routine has SET CONSTRAINTS
 	readsBuilt   bool // some code reads a setting whose name it builds
 
-	watched  []string        // the settings that change what a statement does, and those that the code names
-	local    []string        // those that the code may make locally
-	settable map[string]bool // has each of the server's own settings, and says whether work may put it back
+	watched     []string        // the settings that change what a statement does, and those that the code names
+	readWatched string          // a query for their values
+	local       []string        // those that the code may make locally
+	settable    map[string]bool // has each of the server's own settings, and says whether work may put it back
 
 	// These report whether some SQL names code that leads to a local setting, to one whose name is built, to one for the session,
 	// and to code that cannot be read.
@@ -215,7 +216,7 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + strings.Join(targets, " ")
 	}
 	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
-	c.texts = texts
+	c.texts, c.readWatched = texts, valuesOf(c.watched)
 	s.codes.latest.Store(c)
 	return c, nil
 }

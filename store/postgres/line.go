@@ -19,6 +19,8 @@ type link interface {
 // A line is the connection of some work: one of the store's, or one that an application has lent.
 type line interface {
 	link
+	// Status is that of its transaction, as the server last gave it, or 0 once the connection is lost.
+	Status() byte
 	// check returns an error if the connection is no longer in the work's transaction.
 	check() error
 	// notified reports whether the server has traced a NOTIFY since the last call.
@@ -52,14 +54,20 @@ func (p pooled) send(ctx context.Context, s script) (row []string, err error) {
 	return row, err
 }
 
-func (p pooled) IsClosed() bool {
-	closed := true
-	_ = withPgx(p.conn, func(conn *pgx.Conn) error { closed = conn.IsClosed(); return nil })
-	return closed
-}
+func (p pooled) IsClosed() bool { return p.Status() == 0 }
 
 func (p pooled) Close(ctx context.Context) error {
 	return withPgx(p.conn, func(conn *pgx.Conn) error { return conn.Close(ctx) })
+}
+
+func (p pooled) Status() (status byte) {
+	_ = withPgx(p.conn, func(conn *pgx.Conn) error {
+		if !conn.IsClosed() {
+			status = conn.PgConn().TxStatus()
+		}
+		return nil
+	})
+	return status
 }
 
 func (p pooled) check() error {

@@ -1,0 +1,138 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// Work is checked, given its part's fence row and prepared in one round trip. Nothing looks at the results until the part
+// is held, and others may then vote for it. So whatever should stop it must be an error, after which the server skips the rest.
+
+// Only a vote finds these.
+const (
+	foundAttempt   = "attempt"
+	foundForgotten = "forgotten"
+	foundEnded     = "ended"
+
+	refusalPrefix = "keelwright refuses to vote: "
+)
+
+var refusals = map[string]error{
+	foundSessionLock: errSessionLock,
+	foundReadOnly:    errSessionSetting,
+	foundAttempt:     fmt.Errorf("%w: another session is preparing this part, holds it, or is vetoing it", keelwright.ErrConflict),
+	foundForgotten:   keelwright.ErrForgotten,
+	foundEnded:       ErrEnded,
+}
+
+// refuseIf returns an expression that fails if a condition holds. Plain SQL can raise no error of its own, but a cast that fails quotes its text.
+func refuseIf(condition, finding string) string {
+	return `CASE WHEN ` + condition + ` THEN '` + refusalPrefix + finding + `' END::pg_catalog.int4`
+}
+
+// explainRefusal takes the error of a vote's statements.
+func explainRefusal(err error) error {
+	if sqlState(err) == inFailedTransaction || sqlState(err) == readOnlyTransaction {
+		return ErrEnded
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == invalidText {
+		for finding, refusal := range refusals {
+			if strings.Contains(e.Message, refusalPrefix+finding) {
+				return refusal
+			}
+		}
+	}
+	return err
+}
+
+// workSQL has the statements of work that name the store's tables, which a lent connection's search_path may not have.
+type workSQL struct{ open, check, exchange, recheck string }
+
+// savedAccess is a setting of our own. It has the application's access while the vote has put that aside.
+const savedAccess = "keelwright.access"
+
+func newWorkSQL(schema, fence string) workSQL {
+	const saved = `(pg_catalog.current_setting('` + savedAccess + `')::pg_catalog.text[])`
+	return workSQL{
+		// This takes the placeholder and the name of the work's lock.
+		open: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea)
+			RETURNING pg_try_advisory_xact_lock(hashtextextended($2::text, 0)), pg_backend_pid(), txid_current() % 4294967296,
+			current_setting('default_transaction_isolation'), tableoid, ` + markTransaction,
+
+		// This takes the access with which the work began, and the part's key. It does not wait for the part's lock, since
+		// whoever has that will prepare the part or veto it, and nothing could cancel the wait.
+		check: `SELECT pg_catalog.num_nulls(` + refuseIf(isReadOnly, foundReadOnly) + `,
+			CASE WHEN (` + readAccess + `) OPERATOR(pg_catalog.<>) ($1::pg_catalog.text, $2::pg_catalog.text, $3::pg_catalog.text) THEN pg_catalog.num_nulls(
+				pg_catalog.set_config('` + savedAccess + `', ARRAY[` + readAccess + `]::pg_catalog.text, true), ` +
+			setGivenAccess + `) END, ` +
+			refuseIf(`NOT pg_catalog.pg_try_advisory_xact_lock(`+lockOf(`$4::pg_catalog.bytea`, fence)+`)`, foundAttempt) + `)`,
+
+		// This puts the part's key in the place of the placeholder, and fails if the part has a row. An UPDATE would have a plan.
+		exchange: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea) ON CONFLICT (part) DO UPDATE SET part = $2::bytea
+			RETURNING ` + refuseIf(`part <> $2::bytea OR vetoed`, foundEnded),
+
+		// These expressions take the part's series and epoch, and the id of the work's transaction.
+		recheck: refuseIf(`EXISTS (SELECT FROM `+schema+`.keelwright_floor WHERE series = $1::bytea AND below > $2::bytea)`, foundForgotten) + `, ` +
+			refuseIf(`txid_current() % 4294967296 <> $3::bigint`, foundEnded) + `,
+			CASE WHEN current_setting('` + savedAccess + `', true) <> '' THEN num_nulls(` + setAccess(saved+`[1]`, saved+`[2]`, saved+`[3]`) + `) END`,
+	}
+}
+
+// Prepare implements [keelwright.Work]. The fence row comes after the changes here, and that is as safe:
+// nothing is held without it, and the floor is still read after it.
+func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
+	if _, err := w.Take(wanted); err != nil {
+		return err
+	}
+	ctx, cancel := sqlstore.Linger(wanted)
+	defer cancel()
+	err := explainRefusal(w.hold(ctx, req))
+	if w.giveUp(ctx) != nil {
+		w.store.endSoon(w.backend)
+	}
+	if isConflict(err) {
+		return fmt.Errorf("%w: %w", keelwright.ErrConflict, err)
+	}
+	return err
+}
+
+// hold prepares the work. PREPARE TRANSACTION ends the application's last database transaction, so it has that one's role and settings.
+func (w *work) hold(ctx context.Context, req keelwright.Request) error {
+	p := w.preparation(req.Part, w.store.name(req))
+	if w.doubtful && w.crossed || strings.HasSuffix(p.name, rosterInTable) {
+		return w.holdChecked(ctx, p, req.Roster)
+	}
+	if !w.isBorrowed() {
+		err := w.store.hold(ctx, p)
+		w.isTidy = err == nil
+		return err
+	}
+	if _, err := w.store.prepare(ctx, p); err != nil {
+		return err
+	}
+	w.isTidy = true
+	return w.store.confirmHeld(ctx, p) // which takes nothing on the library's word
+}
+
+func (w *work) preparation(part keelwright.Part, name string) preparation {
+	sql, key := &w.store.workSQL, bytea(sqlstore.Key(part))
+	series, epoch := sqlstore.Range(part.Tx.Epoch())
+	p := preparation{link: w.line, waiter: w.waiter, part: part, name: name, then: w.line.tidy(),
+		first: statement{sql: sql.recheck, args: []string{bytea(series), bytea(epoch), strconv.FormatInt(w.backend.xid, 10)}}}
+	p.before = scriptOf(w.ReleaseLast()...).
+		do(sql.check, w.watched.first("session_authorization"), w.watched.first("role"), w.watched.first("search_path"), key)
+	if w.joined {
+		p.before = p.before.do(`SELECT `+refuseIf(hasSessionLock, foundSessionLock)).do(sql.exchange, w.placeholder, key)
+	} else { // steps are one database transaction, whose locks for the session may end with it
+		p.before = p.before.do(sql.exchange+`, pg_advisory_unlock_all()`, w.placeholder, key)
+	}
+	return p
+}
