@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -65,7 +66,7 @@ func newWorkSQL(schema, fence string) workSQL {
 		// This takes the placeholder and the name of the work's lock.
 		open: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea)
 			RETURNING pg_try_advisory_xact_lock(hashtextextended($2::text, 0)), pg_backend_pid(), txid_current() % 4294967296,
-			current_setting('default_transaction_isolation'), tableoid, ` + markTransaction,
+			current_setting('default_transaction_isolation'), tableoid, ` + markTransaction + `, hashtextextended($2::text, 0) & 4294967295`,
 
 		// This takes the access with which the work began, and the part's key. It does not wait for the part's lock, since
 		// whoever has that will prepare the part or veto it, and nothing could cancel the wait.
@@ -129,10 +130,13 @@ func (w *work) preparation(part keelwright.Part, name string) preparation {
 		first: statement{sql: sql.recheck, args: []string{bytea(series), bytea(epoch), strconv.FormatInt(w.backend.xid, 10)}}}
 	p.before = scriptOf(w.ReleaseLast()...).
 		do(sql.check, w.watched.first("session_authorization"), w.watched.first("role"), w.watched.first("search_path"), key)
-	if w.joined {
-		p.before = p.before.do(`SELECT `+refuseIf(hasSessionLock, foundSessionLock)).do(sql.exchange, w.placeholder, key)
-	} else { // steps are one database transaction, whose locks for the session may end with it
-		p.before = p.before.do(sql.exchange+`, pg_advisory_unlock_all()`, w.placeholder, key)
+	exchange := sql.exchange
+	if !w.joined { // steps are one database transaction, whose locks for the session may end with it
+		exchange += `, pg_advisory_unlock_all()`
+	} else if !w.isCleared() {
+		asked := time.Now()
+		p.before, p.found = p.before.do(surveyLocks), func(row []string) { w.store.survey.Store(&survey{asked, row[1]}) }
 	}
+	p.before = p.before.do(exchange, w.placeholder, key)
 	return p
 }
