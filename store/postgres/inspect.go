@@ -51,20 +51,23 @@ func (s *Store) findHeld(ctx context.Context, q sqlstore.Question) (found sqlsto
 // queueReadHeld says of each held part whether it is abandoned: unchecked, with no session to finish the check.
 func (s *Store) queueReadHeld(b *pgx.Batch, keys [][]byte, stems []string, each func(_ keelwright.Part, _ sqlstore.Finding, abandoned bool)) {
 	var key []byte
+	var names [][]byte
 	row := sqlstore.Finding{State: sqlstore.Held}
 	checking := map[keelwright.Part]bool{}
 	eachRow(b.Queue(readUnchecked, keys), []any{&key}, func() error {
 		checking[sqlstore.Part(key)] = true
 		return nil
 	})
-	eachRow(b.Queue(readHeld, keys, stems), []any{&key, &row.Name, &row.Roster, &row.Register.Promised, &row.Register.Accepted}, func() (err error) {
+	eachRow(b.Queue(readHeld, keys, stems), []any{&key, &row.Name, &row.Roster, &row.Register.Promised, &row.Register.Accepted, &names}, func() (err error) {
 		part, unsaved := sqlstore.Part(key), false
 		if strings.HasSuffix(row.Name, rosterInTable) {
 			unsaved = row.Roster == nil || string(row.Roster) == rejected
+		} else if len(names) > 0 {
+			row.Roster = expand(row.Name, names)
 		} else {
 			_, row.Roster, err = s.parse(row.Name)
 		}
-		row.Unchecked = unsaved || checking[part]
+		row.Unchecked = unsaved || checking[part] || len(names) > 0 && row.Roster == nil
 		each(part, row, unsaved && !checking[part])
 		return err
 	})
@@ -86,7 +89,7 @@ const (
 	// See checkLock. No check of the other parts can begin until the inspection ends.
 	readUnchecked = `SELECT part FROM unnest($1::bytea[]) AS part WHERE NOT pg_try_advisory_xact_lock_shared(` + checkLock + `)`
 
-	readHeld = `SELECT q.part, gid, roster, coalesce(promised, ''), coalesce(accepted, '')
+	readHeld = `SELECT q.part, gid, roster, coalesce(promised, ''), coalesce(accepted, ''), ` + namesOfGID + `
 		FROM unnest($1::bytea[], $2::text[]) AS q (part, stem) JOIN pg_prepared_xacts ON stem = ` + stemOfGID + `
 		LEFT JOIN LATERAL (SELECT * FROM keelwright_register r WHERE r.part = q.part LIMIT 1) AS r ON true`
 

@@ -11,7 +11,7 @@ import (
 
 // A part's name in pg_prepared_xacts is keelwright:STORE:ID:SERVICE:ROSTER, with the id in the form that
 // `keelwright tx` takes. The name is all that other sessions can see of a prepared transaction, so it
-// carries the roster at no cost. One that is too long goes into keelwright_register instead, as does that of work which is checked after its prepare.
+// carries the roster at no cost. One that is too long, even when abbreviated, goes into keelwright_register instead, as does that of work which is checked after its prepare.
 const (
 	maxName       = 199
 	rosterInTable = ":*"
@@ -27,13 +27,16 @@ func (s *Store) stem(part keelwright.Part) string {
 
 func (s *Store) name(req keelwright.Request) string {
 	stem := s.stem(req.Part)
-	if len(stem)+1+base64.RawURLEncoding.EncodedLen(len(req.Roster)) > maxName {
-		return stem + rosterInTable
+	roster := base64.RawURLEncoding.EncodeToString(req.Roster)
+	if room := maxName - len(stem) - 1; len(roster) > room {
+		if roster = s.abbreviate(req.Roster); roster == "" || len(roster) > room {
+			return stem + rosterInTable
+		}
 	}
-	return stem + ":" + base64.RawURLEncoding.EncodeToString(req.Roster)
+	return stem + ":" + roster
 }
 
-// parse is the inverse of name. It returns no roster for one that is in the table.
+// parse is the inverse of name. It returns no roster for one that is abbreviated, or in the table.
 func (s *Store) parse(name string) (part keelwright.Part, roster []byte, err error) {
 	id, rest, _ := strings.Cut(strings.TrimPrefix(name, s.prefix), ":")
 	last := strings.LastIndex(rest, ":")
@@ -43,7 +46,7 @@ func (s *Store) parse(name string) (part keelwright.Part, roster []byte, err err
 	var idErr, rosterErr error
 	part.Service = rest[:last]
 	part.Tx, idErr = keelwright.ParseID(id)
-	if rest[last:] != rosterInTable {
+	if rest[last:] != rosterInTable && !strings.HasPrefix(rest[last+1:], abbreviated) {
 		roster, rosterErr = base64.RawURLEncoding.DecodeString(rest[last+1:])
 	}
 	if err := errors.Join(idErr, rosterErr); err != nil {

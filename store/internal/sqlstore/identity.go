@@ -56,6 +56,9 @@ func (a *Anchor) Raised(floors []keelwright.Epoch) {
 // FailedOver takes a sign that the database may have gone back.
 func (a *Anchor) FailedOver() { a.failovers.Add(1) }
 
+// Failovers counts those signs.
+func (a *Anchor) Failovers() uint64 { return a.failovers.Load() }
+
 func (a *Anchor) reached(run string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
