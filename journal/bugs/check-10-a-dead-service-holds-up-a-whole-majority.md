@@ -1,6 +1,6 @@
 # check-10. While an acceptor is away, a service that dies keeps the other services' locks
 
-**Open** in odd groups. [Even groups](../even-groups.md) do not have it, but the configuration does not yet allow them.
+**Open** in odd groups. [Even groups](../even-groups.md) do not have it, and are what production should use.
 
 **How it showed.** In the audit's `minority-and-service` (seed 3481493720) one acceptor was down, the others had not restarted, and a service was killed. The other services kept their locks until it returned,
 eight seconds later, which broke `no-needless-wait` 68 times. The scenario passes at 37e5cfb. No outcome was wrong, and P4 asks for all the participants. But [O14](../../docs/internals/promises.md) promised no wait here.

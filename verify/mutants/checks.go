@@ -29,6 +29,7 @@ const stories = "TestSilence.*|TestAnEvenGroup.*|TestAnOperatorCanRelease.*|Test
 var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestALost(Commit|Vote)IsFound.*|TestNoKeyIsFree.*|TestTheVoteOfAProcess.*|TestNoFloorPasses.*|TestATagShows.*|TestAStoreBelongs.*|TestAProcessFindsThat.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has|Asks).*|TestOwnBallot.*|TestDirectVotes.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
+	{"changes of size", []string{protocol}, false, goTest(protocol, "Test.*OfAnotherSize.*")},
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},

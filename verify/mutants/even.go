@@ -33,4 +33,7 @@ var evenBugs = []bug{
 	{"groups-have-the-profiles-size", "Clients and services take every group to have the size in their profile.", []edit{
 		{protocol, "cmp.Or(rt.layout.Size(g), rt.largest)", "cmp.Or(rt.largest)"},
 	}},
+	{"successor-applies-its-own-rule", "An even successor forgets that an odd group's replaced machine can vote.", []edit{
+		{protocol, "!quorum.Even(len(g.Hosts))", "!quorum.Even(ws.cfg.Size)"},
+	}},
 }

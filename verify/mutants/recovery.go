@@ -251,7 +251,7 @@ var recoveryBugs = []bug{
 		{protocol, "own.Stage, own.Replacements()", "own.Stage, 0"},
 	}},
 	{"abort-needs-no-witness", "A client is told of an abort from before a replacement, though every service holds its part.", []edit{
-		{protocol, "return ws.peers.own().Era.ReplacedSince(s)", "return false"},
+		{protocol, "return !ws.even() && ws.peers.own().Era.ReplacedSince(s)", "return false"},
 	}},
 	{"floor-is-a-witness", "Or though the service that has forgotten its part had applied it.", []edit{
 		{protocol, "x.round.OnTestimony(i, m.Applied, ", "x.round.OnTestimony(i, m.Applied && x.presumed, "},
