@@ -1,7 +1,7 @@
-// Package localdb runs a private PostgreSQL or MariaDB server, for tests and the lab. Each has a
+// Package localdb runs a private PostgreSQL, MariaDB or MySQL server, for tests and the lab. Each has a
 // temporary directory of its own and listens only on a socket in it, except that the primary of a
-// MariaDB [Pair] also listens on the loopback address. The programs are those of
-// Debian's postgresql and mariadb-server packages; their system services are not used.
+// MariaDB or MySQL [Pair] also listens on the loopback address. The programs are those of Debian's postgresql
+// and mariadb-server packages, whose system services are not used. For MySQL's, see [MySQLPrograms].
 //
 // The caller imports the database/sql driver of each kind that it starts, so that the tests of one
 // store do not depend on the other's driver.
@@ -31,6 +31,7 @@ type Kind string
 const (
 	Postgres Kind = "postgres"
 	MariaDB  Kind = "mariadb"
+	MySQL    Kind = "mysql"
 )
 
 // A Server is one installation, through all its lives. It is for one goroutine at a time.

@@ -9,14 +9,14 @@ import (
 	"time"
 )
 
-// A Pair is a primary and a synchronous standby, which in MariaDB is called semi-synchronous. They
+// A Pair is a primary and a synchronous standby, which in MariaDB and MySQL is called semi-synchronous. They
 // have the settings that docs/guides/stores.md asks for.
 type Pair struct{ Primary, Standby *Server }
 
 // NewPair starts both. The primary waits for the standby from its first commit.
 func NewPair(kind Kind) (*Pair, error) {
 	p := &Pair{}
-	if err := pick(Address{Kind: kind}, p.startPostgres, p.startMariaDB)(); err != nil {
+	if err := pick(Address{Kind: kind}, p.startPostgres, func() error { return p.startSemiSynchronous(kind) })(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
@@ -43,8 +43,8 @@ func (p *Pair) startPostgres() (err error) {
 	}
 }
 
-func (p *Pair) startMariaDB() error {
-	// MariaDB replicates only over TCP.
+func (p *Pair) startSemiSynchronous(kind Kind) error {
+	// These servers replicate only over TCP.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -53,18 +53,40 @@ func (p *Pair) startMariaDB() error {
 	if err := listener.Close(); err != nil {
 		return err
 	}
-	p.Primary, err = New(MariaDB, "server_id=1", "log_bin=binlog", "sync_binlog=1", "skip_networking=0", "bind_address=127.0.0.1", fmt.Sprint("port=", port),
+	start := func(settings ...string) (*Server, error) {
+		for i := range settings {
+			settings[i] = kind.Say(settings[i])
+		}
+		if kind == MySQL {
+			settings = append(settings, "gtid_mode=ON", "enforce_gtid_consistency=ON")
+		}
+		return New(kind, append(settings, "log_bin=binlog", "sync_binlog=1")...)
+	}
+	p.Primary, err = start("server_id=1", "skip_networking=0", "bind_address=127.0.0.1", fmt.Sprint("port=", port),
 		"rpl_semi_sync_master_enabled=ON", "rpl_semi_sync_master_timeout=4294967295",
 		"thread_cache_size=0") // or a test's own query can inherit a closed session's wait for the standby
 	if err != nil {
 		return err
 	}
-	p.Standby, err = New(MariaDB, "server_id=2", "log_bin=binlog", "sync_binlog=1", "relay_log=relay", "sync_relay_log=1", "read_only=ON", "rpl_semi_sync_slave_enabled=ON")
+	p.Standby, err = start("server_id=2", "relay_log=relay", "sync_relay_log=1", "read_only=ON", "rpl_semi_sync_slave_enabled=ON")
 	if err != nil {
 		return err
 	}
-	return p.Standby.do(fmt.Sprintf(`CHANGE MASTER TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %d, MASTER_USER = 'root',
-		MASTER_USE_GTID = no, MASTER_CONNECT_RETRY = 1`, port), `START SLAVE`)
+	change := `CHANGE MASTER TO MASTER_USE_GTID = no`
+	if kind == MySQL {
+		change = `CHANGE REPLICATION SOURCE TO SOURCE_AUTO_POSITION = 1`
+	}
+	return p.Standby.do(fmt.Sprintf(`%s, MASTER_HOST = '127.0.0.1', MASTER_PORT = %d, MASTER_USER = 'root', MASTER_CONNECT_RETRY = 1`, change, port), `START SLAVE`)
+}
+
+var mysqlWords = strings.NewReplacer("MASTER", "SOURCE", "Master", "Source", "master", "source", "SLAVE", "REPLICA", "Slave", "Replica", "slave", "replica")
+
+// Say puts a statement or a name that has MariaDB's words for replication into the kind's own.
+func (k Kind) Say(text string) string {
+	if k == MySQL {
+		return mysqlWords.Replace(text)
+	}
+	return text
 }
 
 // Cut keeps the standby from receiving anything more, so that the primary's commits wait.
@@ -102,18 +124,19 @@ func (p *Pair) FailOver() error {
 	// The relay log may end with part of a transaction, which is never applied. Then all that shows is an idle applier.
 	lastBusy := time.Now()
 	for giveUp := time.Now().Add(startLimit); ; time.Sleep(10 * time.Millisecond) {
-		status, err := p.Standby.row(`SHOW SLAVE STATUS`)
-		if !strings.HasPrefix(status["Slave_SQL_Running_State"], "Slave has read all relay log") {
+		row, err := p.Standby.row(p.Standby.Kind.Say(`SHOW SLAVE STATUS`))
+		status := func(name string) string { return row[p.Standby.Kind.Say(name)] }
+		if !strings.HasPrefix(status("Slave_SQL_Running_State"), p.Standby.Kind.Say("Slave has read all relay log")) {
 			lastBusy = time.Now()
 		}
 		switch {
 		case err != nil:
 			return err
-		case status["Relay_Master_Log_File"] == status["Master_Log_File"] && status["Exec_Master_Log_Pos"] == status["Read_Master_Log_Pos"],
+		case status("Relay_Master_Log_File") == status("Master_Log_File") && status("Exec_Master_Log_Pos") == status("Read_Master_Log_Pos"),
 			time.Since(lastBusy) > 2*time.Second:
 			return p.Standby.do(`STOP SLAVE`, `RESET SLAVE ALL`, `SET GLOBAL read_only = OFF`)
-		case status["Slave_SQL_Running"] != "Yes" || time.Now().After(giveUp):
-			return fmt.Errorf("the standby has not applied its relay log: %s %s", status["Slave_SQL_Running_State"], status["Last_SQL_Error"])
+		case status("Slave_SQL_Running") != "Yes" || time.Now().After(giveUp):
+			return fmt.Errorf("the standby has not applied its relay log: %s %s", status("Slave_SQL_Running_State"), status("Last_SQL_Error"))
 		}
 	}
 }
@@ -130,7 +153,7 @@ func (p *Pair) Close() (err error) {
 
 func (s *Server) do(statements ...string) error {
 	for _, statement := range statements {
-		if err := s.exec(context.Background(), statement); err != nil {
+		if err := s.exec(context.Background(), s.Kind.Say(statement)); err != nil {
 			return fmt.Errorf("%s: %w", statement, err)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 )
 
 // binaryVariable names the keelwright command, and tells the test that it is inside its namespaces.
@@ -47,12 +49,8 @@ func notRun(t *testing.T, why string) {
 	if os.Getenv("CI") == "true" {
 		t.Fatal(why)
 	}
-	for _, path := range []string{os.Getenv("KEELWRIGHT_NOT_RUN"), "/dev/tty"} {
-		if f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err == nil {
-			fmt.Fprintf(f, "NOT RUN: %s: %s\n", t.Name(), why)
-			f.Close()
-			t.Skip(why)
-		}
+	if notrun.Tell(t, why) {
+		t.Skip(why)
 	}
 	t.Fatalf("%s\nThere is no terminal to warn on. Use scripts/test, or -skip %s.", why, t.Name())
 }
