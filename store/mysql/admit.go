@@ -31,6 +31,9 @@ func (w *work) admitStep(query string, from sqlwork.Sender) (traits, error) {
 	if err == nil && (stored&loadsInBulk != 0 || own&loadsInBulk != 0 && !keepsUniqueChecks(syntax.Scan(query))) {
 		err = errBulk
 	}
+	if err == nil {
+		err = w.settle()
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -21,6 +22,7 @@ var interfaces = map[string]func(t *testing.T, dsn string) (part func(n int)){
 		store := open(t, dsn, runLines)
 		return func(n int) {
 			req := sqltest.Request(uint32(n), fmt.Sprintf(twoStatements, n))
+			req.Roster = fmt.Appendf(nil, "%84s", req.Service) // as long as that of six services with names of eight letters
 			sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
 		}
 	},
@@ -69,19 +71,60 @@ func runs(work func(context.Context, *sql.DB, keelwright.Request) error) func(*t
 	}
 }
 
-// The three flushes are the copy of the roster, the vote and the outcome.
+// A part of n statements may take n + 5 round trips. Its flushes are the vote and the outcome. Work has a third, for its copy.
+// MariaDB counts a compound statement as one, and MySQL counts each statement of a batch.
 func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 	t.Parallel()
 	for name, limit := range map[string]sqltest.Cost{
-		"a handler": {Statements: 8, RoundTrips: 8, Flushes: 3},
-		"a step":    {Statements: 11, RoundTrips: 11, Flushes: 3},
-		"joined":    {Statements: 13, RoundTrips: 13, Flushes: 3},
+		"a handler": {Statements: either(6, 19), RoundTrips: 6, Flushes: 2},
+		"a step":    {Statements: either(7, 33), RoundTrips: 7, Flushes: 3},
+		"joined":    {Statements: either(7, 34), RoundTrips: 7, Flushes: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			db := dialect.Apart(t, "log_bin=binlog", "sync_binlog=1").Database(t)
 			db.Do(`INSERT INTO counts VALUES ('stock', 0)`)
 			db.Cost(interfaces[name]).Within(t, limit)
 		})
+	}
+}
+
+// The rows that the server reads stand for its time, which a busy machine would blur. They include those of its catalog.
+func TestAPartCostsNoMoreBesideManyTables(t *testing.T) {
+	const tables, parts = 2000, 40
+	db, n := dialect.Apart(t, "innodb_file_per_table=OFF", "innodb_flush_method="+either("fsync", "nosync"), "skip_log_bin").Database(t), 0
+	db.SetMaxIdleConns(1)
+	db.Do(`INSERT INTO counts VALUES ('stock', 0)`)
+	proxy, dsn := db.Proxy()
+	read := func() [2]int64 {
+		return [2]int64{int64(proxy.Traffic().RoundTrips), db.Status("Handler_read_key") + db.Status("Handler_read_next") + db.Status("Handler_read_rnd_next")}
+	}
+	measure := func() map[string][2]int64 {
+		least := map[string][2]int64{}
+		for name, serve := range interfaces {
+			t.Run(name, func(t *testing.T) {
+				part := serve(t, dsn)
+				least[name] = [2]int64{math.MaxInt64, math.MaxInt64}
+				for range parts {
+					n++
+					before := read()
+					part(n)
+					after := read()
+					least[name] = [2]int64{min(least[name][0], after[0]-before[0]), min(least[name][1], after[1]-before[1])}
+				}
+			})
+		}
+		return least
+	}
+	few := measure()
+	db.Do(`SET GLOBAL innodb_flush_log_at_trx_commit = 0`)
+	for i := range tables {
+		db.Do(fmt.Sprintf(`CREATE TABLE unrelated%d (id INT PRIMARY KEY)`, i))
+	}
+	db.Do(`SET GLOBAL innodb_flush_log_at_trx_commit = 1`)
+	for name, many := range measure() {
+		if many[0] > few[name][0] || many[1] > few[name][1]+tables/100 || many[1] == 0 {
+			t.Errorf("the round trips and rows of %s went from %v to %v", name, few[name], many)
+		}
 	}
 }
 
@@ -97,7 +140,7 @@ func TestNoPartReadsTheCatalog(t *testing.T) {
 		}
 		db.Do(`SET GLOBAL general_log = OFF`)
 		return db.Number(`SELECT COUNT(*) FROM mysql.general_log
-			WHERE argument RLIKE 'mysql[.]proc|SHOW (CREATE|GRANTS)|_schema[.](?!global_status|session_status|user_variables|processlist)'`)
+			WHERE argument RLIKE 'mysql[.]proc|SHOW (CREATE|GRANTS)|_schema[.](?!global_status|session_status|user_variables|processlist|replication_applier|metadata_locks|data_lock_waits|threads)'`)
 	}
 	for name, serve := range interfaces {
 		t.Run(name, func(t *testing.T) {

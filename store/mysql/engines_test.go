@@ -21,6 +21,7 @@ const overriding = `SET STATEMENT enforce_storage_engine = NULL FOR `
 
 // A trigger, a routine or a view could reach a table in any database, whatever the service's user may do there.
 func TestATableThatCannotRollBackIsRefusedWithTheFix(t *testing.T) {
+	onlyMariaDB(t, "way to override its rule on engines")
 	dialect := dialect.Apart(t)
 	db, other := dialect.Database(t), dialect.Database(t)
 	db.Do(`CREATE VIEW recent AS SELECT 1`, overriding+`CREATE SEQUENCE ids ENGINE = Aria`)
@@ -40,21 +41,31 @@ func TestATableThatCannotRollBackIsRefusedWithTheFix(t *testing.T) {
 // Each migration comes when the store has passed the statement, which is on its way to the server.
 func TestAnAbortUndoesAWriteThatAMigrationOvertakes(t *testing.T) {
 	dialect := dialect.Apart(t)
-	for _, migration := range []string{
+	for _, migration := range either([]string{
 		`DO 0`, // a control
 		`ALTER TABLE counts ENGINE = MyISAM`,
 		`SET STATEMENT sql_mode = '' FOR ALTER TABLE counts ENGINE = MyISAM`,
 		`CREATE OR REPLACE TABLE counts (k TEXT, n INT) ENGINE = MEMORY`,
 		`SET STATEMENT sql_mode = '', default_storage_engine = Aria FOR CREATE OR REPLACE TABLE counts (k TEXT, n INT)`,
 		`CREATE OR REPLACE TABLE counts LIKE mysql.help_keyword`,
-	} {
+	}, []string{
+		`DO 0`,
+		`ALTER TABLE counts ENGINE = MyISAM`,
+		"SET sql_mode = ''\nALTER TABLE counts ENGINE = MyISAM",
+		"DROP TABLE counts\nCREATE TABLE counts (k INT, n INT) ENGINE = HEAP",
+		"DROP TABLE counts\nSET sql_mode = '', default_storage_engine = MyISAM\nCREATE TABLE counts (k TEXT, n INT)",
+		"DROP TABLE counts\nCREATE TABLE counts LIKE mysql.general_log\nALTER TABLE counts DROP event_time, DROP user_host, DROP command_type, DROP argument",
+	}) {
 		db := dialect.Database(t)
 		proxy, dsn := db.Proxy()
 		store, req := open(t, dsn, runLines), sqltest.Request(1, `INSERT INTO counts VALUES (1, 1)`)
 		caught := proxy.Catch(string(req.Payload))
 		vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
 		write := <-caught
-		_, _ = db.Exec(migration) // the server may refuse it
+		conn, err := db.Conn(t.Context())
+		sqltest.Check(t, err)
+		_ = runLines(t.Context(), conn, sqltest.Request(0, migration)) // the server may refuse it
+		sqltest.Check(t, conn.Close())
 		if write.Deliver(); <-vote != nil && migration == `DO 0` {
 			t.Error("it voted no")
 		}
@@ -90,6 +101,9 @@ func TestAMigrationThatOpenWouldRefuseStopsTheVotesAtOnce(t *testing.T) {
 		{`CREATE TABLE notes (n INT PRIMARY KEY, body TEXT, FULLTEXT (body))`, "performance_schema = ON", `DROP INDEX body ON notes`},
 		{`SET GLOBAL enforce_storage_engine = NULL`, "enforce_storage_engine = InnoDB", `SET GLOBAL enforce_storage_engine = InnoDB`},
 	} {
+		if isMySQL && c.fix != "PRIMARY KEY" { // the others need a restart
+			continue
+		}
 		db.Do(c.migration)
 		before := runs
 		if whole, work := votes(); !strings.Contains(fmt.Sprint(whole), c.fix) || !strings.Contains(fmt.Sprint(work), c.fix) || runs != before {
@@ -102,6 +116,7 @@ func TestAMigrationThatOpenWouldRefuseStopsTheVotesAtOnce(t *testing.T) {
 
 // Somebody with SUPER overrides the server while the handler runs. InnoDB is there to show that an ordinary rollback is quiet.
 func TestAWriteThatSurvivesARollbackIsReported(t *testing.T) {
+	onlyMariaDB(t, "way to override its rule on engines")
 	db, n := dialect.Private(t), uint32(0)
 	for _, engine := range append([]string{"InnoDB"}, withoutTransactions...) {
 		for ending, verdict := range map[string]error{"aborted": nil, "conflict": keelwright.ErrConflict} {
@@ -157,6 +172,7 @@ func migrate(db *sqltest.Database, migration string) <-chan error {
 
 // The migration began long before the part, and waited for a reader. So the server's counters do not move when it ends.
 func TestAnAbortUndoesAWriteAfterASlowMigration(t *testing.T) {
+	onlyMariaDB(t, "way to override its rule on engines")
 	db, req := dialect.Apart(t).Database(t), sqltest.Request(1, "k")
 	reader, err := db.Begin()
 	sqltest.Check(t, err)
@@ -180,9 +196,11 @@ func TestAPartIsFinishedWhileAMigrationOfItsProcedureWaits(t *testing.T) {
 		`CREATE FUNCTION noted() RETURNS INT BEGIN CALL note(); RETURN 1; END`) // a CALL alone does not keep its procedure locked
 	store, held, beside, behind := open(t, db.DSN, runLines), sqltest.Request(1, `DO noted()`), sqltest.Request(2, `CALL another()`), sqltest.Request(3, `CALL note()`)
 	sqltest.Check(t, store.Prepare(ctx, held))
-	migrated := migrate(db, `CREATE OR REPLACE PROCEDURE note() INSERT INTO counts VALUES (UUID_SHORT(), 10)`)
+	const note = `PROCEDURE note() INSERT INTO counts VALUES (UUID_SHORT(), 10)`
+	migrated := migrate(db, either(`CREATE OR REPLACE `+note, `DROP PROCEDURE note`))
 	awaitMigration(t, db)
 	sqltest.Check(t, errors.Join(open(t, db.DSN, runLines).Prepare(ctx, beside), store.Commit(ctx, held.Part), <-migrated))
+	db.Do(either(`DO 0`, `CREATE `+note))
 	sqltest.Check(t, errors.Join(store.Prepare(ctx, behind), store.Commit(ctx, behind.Part)))
 	db.WantTotal(11)
 }

@@ -19,8 +19,7 @@ func (s *Store) Evict(part keelwright.Part) bool { return s.handlers.Evict(part)
 // all the stores of a server take turns, under one user lock. The waits are short, since a
 // turn that has stalled all the same must not hold up the others.
 const (
-	awaitTurnToKill = `DO GET_LOCK('keelwright_kill', 0.25)`
-	endTurnToKill   = `DO RELEASE_LOCK('keelwright_kill')`
+	turnToKill, turnToKillWait = `'keelwright_kill'`, 250 * time.Millisecond
 
 	exitPolls, exitPollInterval = 10, time.Millisecond
 )
@@ -61,12 +60,12 @@ func (s *Store) end(ctx context.Context, lock string, session uint64) (gone bool
 		return false, err
 	}
 	defer func() {
-		if exec(ctx, conn, endTurnToKill) != nil {
+		if exec(ctx, conn, `DO RELEASE_LOCK(`+turnToKill+`)`) != nil {
 			retire(conn)
 		}
 		_ = conn.Close() // fails only if it has been retired
 	}()
-	if err := exec(ctx, conn, awaitTurnToKill); err != nil {
+	if err := s.awaitLock(ctx, conn, turnToKill, turnToKillWait); err != nil {
 		return false, err
 	}
 	if gone, err := hasReleased(ctx, conn, lock, session); gone || err != nil {

@@ -31,7 +31,7 @@ func TestNothingIsReportedWhileReplicationIsAsynchronous(t *testing.T) {
 	db := pair.Database(t)
 	store, held, late := open(t, db.DSN, count), sqltest.Request(1, "a"), sqltest.Request(2, "b")
 	sqltest.Check(t, store.Prepare(ctx, held))
-	db.Do(`SET GLOBAL rpl_semi_sync_master_timeout = 50`)
+	db.Do(say(`SET GLOBAL rpl_semi_sync_master_timeout = 50`))
 	sqltest.Check(t, pair.Cut())
 	_, heldErr := store.Held(ctx)
 	for i, err := range []error{heldErr, store.Prepare(ctx, late), store.Commit(ctx, held.Part)} {
@@ -39,7 +39,7 @@ func TestNothingIsReportedWhileReplicationIsAsynchronous(t *testing.T) {
 			t.Errorf("with the standby cut off, call %d returned %v", i, err)
 		}
 	}
-	db.Do(`SET GLOBAL rpl_semi_sync_master_timeout = 60000`)
+	db.Do(say(`SET GLOBAL rpl_semi_sync_master_timeout = 60000`))
 	sqltest.Check(t, pair.Heal())
 	sqltest.Eventually(t, "it votes again", func() bool { return store.Prepare(ctx, late) == nil })
 	sqltest.Check(t, pair.FailOver())
@@ -50,7 +50,7 @@ func TestNothingIsReportedWhileReplicationIsAsynchronous(t *testing.T) {
 
 func TestAnAsynchronousStandbyIsWarnedOf(t *testing.T) {
 	db := dialect.Pair(t).Database(t)
-	db.WantWarning(func() { db.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`) })
+	db.WantWarning(func() { db.Do(say(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`)) })
 }
 
 func TestAPartIsFinishedWithinFiveSecondsOfAFailoverFromASilentServer(t *testing.T) {
@@ -64,9 +64,9 @@ func TestNoVoteIsGivenThatTheStandbyLacks(t *testing.T) {
 		t.Run("wait_no_slave="+waits, func(t *testing.T) {
 			pair, req := dialect.Pair(t), sqltest.Request(1, "k")
 			db := pair.Database(t)
-			db.Do(`SET GLOBAL rpl_semi_sync_master_wait_no_slave = ` + waits)
+			db.Do(say(`SET GLOBAL rpl_semi_sync_master_wait_no_slave = `) + waits)
 			store, err := mysql.Open(t.Context(), db.DSN, count)
-			if err != nil && waits == "OFF" && strings.Contains(err.Error(), "wait_no_slave") {
+			if err != nil && waits == "OFF" && strings.Contains(err.Error(), say("wait_no_slave")) {
 				return // it may refuse such a server
 			}
 			sqltest.Check(t, err)
@@ -122,23 +122,29 @@ func TestALateAnswerFromTheOldPrimaryIsNotAVote(t *testing.T) {
 	}
 }
 
+// copied gives a part a roster that does not fit in its name.
+func copied(req keelwright.Request) keelwright.Request {
+	req.Roster = []byte(strings.Repeat("r", 200))
+	return req
+}
+
 // In a planned switchover the old primary becomes read-only, and keeps its connections. A privileged user can still write to it.
 func TestTheStoreLeavesAPrimaryThatHasBecomeReadOnly(t *testing.T) {
 	pair, ctx := dialect.Pair(t), t.Context()
 	old := pair.Database(t)
 	store, proxy := old.Proxied()
-	next, before := pair.Promoted(old), sqltest.Request(1, "a")
+	next, before := pair.Promoted(old), copied(sqltest.Request(1, "a"))
 	sqltest.Check(t, errors.Join(store.Prepare(ctx, before), store.Commit(ctx, before.Part)))
 	old.Do(`SET GLOBAL read_only = ON`)
 	sqltest.Eventually(t, "the standby has the commit", func() bool {
 		return next.QueryRow(`SELECT n FROM counts`).Scan(new(int)) == nil
 	})
-	next.Do(`STOP SLAVE`, `RESET SLAVE ALL`, `SET GLOBAL read_only = OFF`)
-	old.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`)
+	next.Do(say(`STOP SLAVE`), say(`RESET SLAVE ALL`), `SET GLOBAL read_only = OFF`)
+	old.Do(say(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`))
 	proxy.Redirect(pair.Standby.Address)
 
 	n := uint32(1)
-	sqltest.Eventually(t, "it votes again", func() bool { n++; return store.Prepare(ctx, sqltest.Request(n, "b")) == nil })
+	sqltest.Eventually(t, "it votes again", func() bool { n++; return store.Prepare(ctx, copied(sqltest.Request(n, "b"))) == nil })
 	if old.Number(`SELECT COUNT(*) FROM keelwright_copy`) != 1 || next.Number(`SELECT COUNT(*) FROM keelwright_copy`) != 2 {
 		t.Error("the part's copy went to the old primary")
 	}
@@ -200,8 +206,10 @@ func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 // The server waits for a standby only when it has logged something. This one has no standby at all.
 func TestNoVoteIsGivenInADatabaseThatIsLeftOutOfTheLog(t *testing.T) {
 	db := dialect.Private(t)
-	db.Restart("log_bin=binlog", "sync_binlog=1", "binlog_do_db=another", "rpl_semi_sync_master_enabled=ON", "rpl_semi_sync_master_timeout=60000")
-	if err := db.Store().Prepare(t.Context(), sqltest.Request(1, "k")); !strings.Contains(fmt.Sprint(err), "binlog_do_db") {
+	db.Restart("log_bin=binlog", "sync_binlog=1", "binlog_do_db=another", say("rpl_semi_sync_master_enabled=ON"), say("rpl_semi_sync_master_timeout=60000"))
+	if isMySQL {
+		wantRefusal(t, db.DSN, "binlog_do_db")
+	} else if err := db.Store().Prepare(t.Context(), sqltest.Request(1, "k")); !strings.Contains(fmt.Sprint(err), "binlog_do_db") {
 		t.Errorf("Prepare = %v", err)
 	}
 }

@@ -26,7 +26,7 @@ func showingLocks(t *testing.T) *sqltest.Dialect { return dialect.Apart(t, locks
 func TestNoPartIsHeldThatARestartWouldLeaveOutOfASearch(t *testing.T) {
 	db := showingLocks(t).Database(t)
 	db.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`, `CREATE TABLE vouched (name TEXT, FULLTEXT (name)) COMMENT 'keelwright:trusted'`,
-		`CREATE PROCEDURE built() EXECUTE IMMEDIATE CONCAT('INSERT INTO ', REVERSE('sdoog'), ' VALUES (1)')`)
+		`CREATE PROCEDURE built() `+built(`CONCAT('INSERT INTO ', REVERSE('sdoog'), ' VALUES (1)')`))
 	refusesOnly(t, db.DSN, "FULLTEXT", map[string]bool{
 		`INSERT INTO counts SELECT name, 1 FROM goods`: false,
 		`INSERT INTO goods VALUES ('chain')`:           true,
@@ -89,6 +89,7 @@ func TestNoVoteIsGivenOnceTheServerStopsShowingWhatWasWritten(t *testing.T) {
 
 // XA COMMIT does not note when a transaction was, which only a table that is versioned by transaction id needs.
 func TestAPartDoesNotSpoilATablesHistory(t *testing.T) {
+	onlyMariaDB(t, "versioned tables")
 	dialect := showingLocks(t)
 	for table, period := range map[string]string{"by_time": "TIMESTAMP(6)", "by_id": "BIGINT UNSIGNED"} { // the first is a control
 		db, req := dialect.Database(t), sqltest.Request(1, `INSERT INTO `+table+` (n) VALUES (1)`)
@@ -155,6 +156,7 @@ func TestAWriteThatCannotReachAFullTextIndexIsAllowed(t *testing.T) {
 }
 
 func TestACascadeDoesNotSpoilATablesHistory(t *testing.T) {
+	onlyMariaDB(t, "versioned tables")
 	db := showingLocks(t).Database(t)
 	db.Do(`CREATE TABLE parents (id INT PRIMARY KEY)`,
 		`CREATE TABLE children (parent INT, s BIGINT UNSIGNED GENERATED ALWAYS AS ROW START, e BIGINT UNSIGNED GENERATED ALWAYS AS ROW END,
@@ -177,6 +179,9 @@ func TestACascadeIntoAnotherDatabaseSpoilsNothing(t *testing.T) {
 		"a restart":  {indexed, rename, fmt.Sprintf(search, "chain")},
 		"a history":  {versioned, remove, history},
 	} {
+		if !understood(c.child) {
+			continue
+		}
 		create := func(t *testing.T) (db, other *sqltest.Database) {
 			db, other = dialect.Database(t), dialect.Database(t)
 			var here string
@@ -256,8 +261,8 @@ func TestARollbackLeavesAFullTextIndexAsItWas(t *testing.T) {
 		outside.Do(`DELETE FROM makers`, `DELETE FROM goods`, `DELETE FROM labels`,
 			`INSERT INTO makers VALUES (1)`, `INSERT INTO goods VALUES (1, 'anchor', 1)`, `INSERT INTO labels (name) VALUES ('anchor')`)
 		_, err := cluster.Client().Run(t.Context(), try, keelwright.ReadYourWrites())
-		found := outside.Number(`SELECT (SELECT COUNT(*) FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)) +
-			(SELECT COUNT(*) FROM labels WHERE MATCH (label) AGAINST ('anchor' IN BOOLEAN MODE))`)
+		found := outside.Number(`SELECT (SELECT COUNT(name) FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)) +
+			(SELECT COUNT(name) FROM labels WHERE MATCH (label) AGAINST ('anchor' IN BOOLEAN MODE))`)
 		if found != 2 || err != nil && (strings.HasPrefix(name, "control") || !strings.Contains(err.Error(), "FULLTEXT")) {
 			t.Errorf("%s: Run = %v, and searches find %d of 2 rows", name, err, found)
 		}
@@ -299,7 +304,8 @@ func TestNoPartIsHeldWithAnIndexThatMigrationsKeepAddingAndDropping(t *testing.T
 				if store.Prepare(ctx, req) == nil {
 					held.Add(1)
 					var table string
-					_ = db.QueryRow(`SET STATEMENT lock_wait_timeout = 0 FOR SHOW CREATE TABLE goods`).Scan(new(string), &table)
+					_ = db.QueryRow(either(`SET STATEMENT lock_wait_timeout = 0 FOR SHOW CREATE TABLE goods`,
+						`SELECT '', GROUP_CONCAT(index_type) FROM information_schema.statistics WHERE table_name = 'goods'`)).Scan(new(string), &table)
 					if strings.Contains(table, "FULLTEXT") {
 						t.Error("a part is held that has written to the index")
 					}

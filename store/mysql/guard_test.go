@@ -24,6 +24,9 @@ func TestAHandlerCannotKeepAChangeByEndingItsTransaction(t *testing.T) {
 		"COMMIT", "ROLLBACK", "BEGIN", "ROLLBACK AND CHAIN", "CALL commits()", "EXECUTE IMMEDIATE 'COMMIT'",
 		"CREATE TABLE more (k INT)", "TRUNCATE counts", "LOCK TABLES counts WRITE", "ANALYZE TABLE counts",
 	} {
+		if !understood(statement) {
+			continue
+		}
 		t.Run(statement, func(t *testing.T) {
 			db := dialect.Database(t)
 			db.Do(`CREATE PROCEDURE commits() COMMIT`)
@@ -89,7 +92,7 @@ func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testin
 		`CREATE PROCEDURE clear() `+fmt.Sprintf(steps, "DO 0", "TRUNCATE counts"),
 		`CREATE PROCEDURE enrol() `+fmt.Sprintf(steps, "CREATE USER IF NOT EXISTS clerk", "DO 0"),
 		`CREATE PROCEDURE provide() `+fmt.Sprintf(steps, "CREATE DATABASE IF NOT EXISTS tenant", "DO 0"),
-		`CREATE PROCEDURE number() `+fmt.Sprintf(steps, "CREATE SEQUENCE IF NOT EXISTS invoices", "DO 0"),
+		`CREATE PROCEDURE number() `+fmt.Sprintf(steps, either("CREATE SEQUENCE IF NOT EXISTS invoices", "CREATE TABLE IF NOT EXISTS invoices (n INT)"), "DO 0"),
 		`CREATE PROCEDURE distribute() `+fmt.Sprintf(steps, "XA START 'own'", "XA END 'own'; XA ROLLBACK 'own'"),
 		`CREATE PROCEDURE control() `+fmt.Sprintf(steps, "CREATE TEMPORARY TABLE scratch (n INT); DROP TEMPORARY TABLE scratch; SAVEPOINT s", "ROLLBACK TO s"))
 	db := serve(t, cluster, outside.DSN)

@@ -1,12 +1,6 @@
 package mysql
 
-import (
-	"context"
-	"errors"
-
-	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/store/internal/sqlstore"
-)
+import "errors"
 
 // lockingReads is for the work of an application whose own connections have the server's default, REPEATABLE READ.
 // Its code may rely on locks in the gaps between rows, which READ COMMITTED does not take. It may also rely on each of
@@ -24,20 +18,3 @@ const (
 
 var errLogsStatements = errors.New("mysql: work at the server's default isolation level would be logged as statements, which could stop a standby or a restore for good: " +
 	"set binlog_format = ROW on the server, or ask for READ COMMITTED in the data source name")
-
-// fenceWithoutLocking is [transaction.fence] for such work. It reads the floor on another connection to the same server,
-// since a lock on that would be in Forget's way.
-func (w *work) fenceWithoutLocking(ctx context.Context, req keelwright.Request, first []string) error {
-	if _, err := w.fence(ctx, req, w.global, "FALSE", first, "TRUE", new(bool)); err != nil {
-		return err
-	}
-	ctx, cancel := w.store.watch.Bound(ctx)
-	defer cancel()
-	var forgotten bool
-	var life uint64
-	err := w.store.outcomes.QueryRowContext(ctx, `SELECT `+isBelowFloor(req.Part)+`, `+serverLife).Scan(&forgotten, &life)
-	if err == nil && (forgotten || life != w.life) {
-		return sqlstore.ErrInspect
-	}
-	return err
-}

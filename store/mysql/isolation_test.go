@@ -16,7 +16,15 @@ import (
 	"github.com/keelwright/keelwright/store/mysql"
 )
 
-const atOnce = `SET STATEMENT innodb_lock_wait_timeout = 0 FOR `
+// atOnce runs a statement that waits for locks as briefly as the server allows.
+func atOnce(db *sqltest.Database, statement string) error {
+	conn, err := db.Conn(context.Background())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return runLines(context.Background(), conn, sqltest.Request(0, "SET innodb_lock_wait_timeout = 0, lock_wait_timeout = 0\n"+statement))
+}
 
 // A handler reads something, and then counts in a transaction. That would have a snapshot of its own.
 func TestAJoinedTransactionSeesWhatWasCommittedBeforeItBegan(t *testing.T) {
@@ -32,7 +40,7 @@ func TestAJoinedTransactionSeesWhatWasCommittedBeforeItBegan(t *testing.T) {
 			return beginErr
 		}
 		err = errors.Join(err, tx.QueryRow(`SELECT COUNT(*) FROM counts`).Scan(&sold))
-		_, _ = outside.Exec(atOnce + `INSERT INTO counts VALUES ('b', 1)`)
+		_ = atOnce(outside, `INSERT INTO counts VALUES ('b', 1)`)
 		return errors.Join(err, tx.QueryRow(`SELECT COUNT(*) FROM counts`).Scan(&soldLater), tx.Commit())
 	})
 	if err != nil || sold != 1 || soldLater != 1 {
@@ -73,10 +81,10 @@ func TestWorkThatReadsBeforeItWritesCommitsAtTheDefaultLevel(t *testing.T) {
 
 func TestAPoolAtReadCommittedLocksNothingThatItOnlyReads(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	db := serve(t, cluster, outside.DSN+"&tx_isolation=%27READ-COMMITTED%27")
+	db := serve(t, cluster, outside.DSN+atLevel("READ-COMMITTED"))
 	_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 		err := db.QueryRowContext(ctx, `SELECT COUNT(*) FROM counts`).Scan(new(int))
-		_, insertErr := outside.Exec(atOnce + `REPLACE INTO counts VALUES ('a', 1)`)
+		insertErr := atOnce(outside, `REPLACE INTO counts VALUES ('a', 1)`)
 		return errors.Join(err, insertErr)
 	})
 	sqltest.Check(t, err)
@@ -114,19 +122,23 @@ func TestWorkWhoseReadsLockKeepsOutOfTheStoresWay(t *testing.T) {
 
 // The work has found that a voyage has no bookings, and cancels it.
 func TestAJoinedCallKeepsItsGapsLockedUntilTheOutcome(t *testing.T) {
-	for _, when := range []string{"before the vote", "after the vote"} {
+	for _, when := range []string{"before the vote", "after the vote", "after a clerk's vote"} { // which in MySQL detaches the work
 		t.Run(when, func(t *testing.T) {
 			db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "cancelled")
 			db.Do(`CREATE TABLE bookings (id INT PRIMARY KEY)`)
-			store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+			dsn := db.DSN
+			if strings.Contains(when, "clerk") {
+				dsn = asUser(db, db.Name(), requiredGrants(db)...)
+			}
+			store := open(t, dsn, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
 				return errors.Join(tx.QueryRowContext(ctx, `SELECT COUNT(*) FROM bookings FOR UPDATE`).Scan(new(int)), count(ctx, tx, req))
 			})
 			work := beginJoined(t, store, 1)
-			if sqltest.Check(t, work.Call(ctx, req)); when == "after the vote" {
+			if sqltest.Check(t, work.Call(ctx, req)); when != "before the vote" {
 				sqltest.Check(t, work.Prepare(ctx, req))
 				defer func() { sqltest.Check(t, store.Abort(ctx, req.Part)) }()
 			}
-			if _, err := db.Exec(atOnce + `INSERT INTO bookings VALUES (1)`); err == nil {
+			if err := atOnce(db, `INSERT INTO bookings VALUES (1)`); err == nil {
 				t.Error("the voyage took a booking")
 			}
 		})
@@ -135,7 +147,7 @@ func TestAJoinedCallKeepsItsGapsLockedUntilTheOutcome(t *testing.T) {
 
 func TestAConnectionThatHasRaisedItsIsolationLevelDoesNotJoin(t *testing.T) {
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
-	conn, err := serve(t, cluster, outside.DSN+"&tx_isolation=%27READ-COMMITTED%27").Conn(t.Context())
+	conn, err := serve(t, cluster, outside.DSN+atLevel("READ-COMMITTED")).Conn(t.Context())
 	sqltest.Check(t, err)
 	defer conn.Close()
 	for _, level := range []string{"REPEATABLE READ", "READ COMMITTED"} { // the second is a control
@@ -154,6 +166,7 @@ func TestAConnectionThatHasRaisedItsIsolationLevelDoesNotJoin(t *testing.T) {
 // The clerk may not choose how its session is logged.
 func TestAStandbyIsNotSentTheStatementsOfWorkWhoseReadsLock(t *testing.T) {
 	db, ctx := dialect.Pair(t).Database(t), t.Context()
+	db.Do(`SET GLOBAL binlog_format = MIXED`) // as is MariaDB's default
 	logged := func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 		return tx.QueryRowContext(ctx, `SELECT 1 FROM DUAL WHERE @@binlog_format = 'ROW'`).Scan(new(int))
 	}
@@ -172,7 +185,7 @@ func TestAStandbyIsNotSentTheStatementsOfWorkWhoseReadsLock(t *testing.T) {
 func TestAnAsynchronousStandbyIsNotStoppedByWorkWhoseReadsLock(t *testing.T) {
 	pair, cluster := dialect.Pair(t), keelwrighttest.New(t)
 	db := pair.Database(t)
-	db.Do(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`)
+	db.Do(say(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`), `SET GLOBAL binlog_format = MIXED`)
 	pool := serve(t, cluster, asUser(db, "clerk", requiredGrants(db)...))
 	insert := func(ctx context.Context) error {
 		_, err := pool.ExecContext(ctx, `INSERT INTO counts VALUES ('k', 1)`)

@@ -61,6 +61,7 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 	for name, check := range map[string]string{
 		"control":                              isClosed + "FOR UPDATE",
 		"LOCK IN SHARE MODE":                   isClosed + "LOCK IN SHARE MODE",
+		"FOR SHARE":                            isClosed + either("LOCK IN SHARE MODE NOWAIT", "FOR /* a while */ SHARE"),
 		"in a procedure":                       "CALL is_closed",
 		"in a procedure, with other accents":   "CALL ïs_cloßéd",
 		"in a procedure, with Latin-1 accents": "CALL is_clos\xe9d",
@@ -80,6 +81,9 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 
 		"in a new procedure, at the default level": "CALL made_later()",
 	} {
+		if !understood(check) {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			outside, other, cluster := dialect.Database(t), dialect.Database(t), keelwrighttest.New(t)
 			outside.Do(`CREATE TABLE voyages (id INT PRIMARY KEY, closed BOOL)`, `INSERT INTO voyages VALUES (1, FALSE)`, `CREATE TABLE bookings (voyage INT)`,
@@ -98,7 +102,7 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 				dsn = asUser(outside, outside.Name(), requiredGrants(outside)...)
 			}
 			if !strings.HasSuffix(name, "default level") {
-				dsn += "&tx_isolation=%27READ-COMMITTED%27"
+				dsn += atLevel("READ-COMMITTED")
 			}
 			if strings.Contains(name, "Latin-1") {
 				dsn += "&charset=latin1"
@@ -112,7 +116,7 @@ func TestAJoinedCallKeepsASharedLockUntilTheOutcome(t *testing.T) {
 				_, err := client.Run(t.Context(), func(ctx context.Context) error {
 					if strings.HasSuffix(name, "during the work") {
 						_, err := db.ExecContext(ctx, `DO 0`)
-						_, madeErr := outside.Exec(`CREATE OR REPLACE PROCEDURE made_last() CALL is_closed()`)
+						_, madeErr := outside.Exec(`CREATE PROCEDURE IF NOT EXISTS made_last() CALL is_closed()`)
 						sqltest.Check(t, errors.Join(err, madeErr))
 					}
 					var closed bool

@@ -39,7 +39,7 @@ func (s *Store) checkLocks(ctx context.Context) error {
 	var global string
 	var held []string
 	err = read(ctx, conn, clean, "XA RECOVER", []any{&format, new(int), new(int), &global}, func() {
-		if format == workFormatID && strings.HasPrefix(global, s.scope) {
+		if format, global := unwrap(format, global); format == workFormatID && strings.HasPrefix(global, s.scope) {
 			held = append(held, fmt.Sprintf("xid LIKE X'%x'", global+" %"))
 		}
 	})
@@ -47,8 +47,8 @@ func (s *Store) checkLocks(ctx context.Context) error {
 		return err
 	}
 	var lost bool
-	err = read(ctx, conn, dirty, impatiently+`SELECT COUNT(*) > 0 FROM keelwright_work WHERE (`+strings.Join(held, " OR ")+`)
-		AND SUBSTRING_INDEX(xid, ' ', -1) <> `+serverLife, []any{&lost}, func() {})
+	err = read(ctx, conn, dirty, s.flavor.impatiently(`SELECT COUNT(*) > 0 FROM keelwright_work WHERE (`+strings.Join(held, " OR ")+`)
+		AND SUBSTRING_INDEX(xid, ' ', -1) <> `+serverLife), []any{&lost}, func() {})
 	if lost {
 		return errLostLocks
 	}

@@ -3,6 +3,11 @@ package mysql_test
 import (
 	"context"
 	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,11 +20,56 @@ import (
 	"github.com/keelwright/keelwright/store/storetest"
 )
 
+// isMySQL is whether the tests run on MySQL in place of MariaDB. scripts/test runs them on both.
+// It is needed before the flags are parsed, and in the process that a known bug's test runs in.
+var isMySQL = slices.Contains(os.Args, "-mysql") || os.Getenv(onMySQL) == "true"
+
+const onMySQL = "KEELWRIGHT_TEST_ON_MYSQL"
+
+func either[T any](mariaDB, mySQL T) T {
+	if isMySQL {
+		return mySQL
+	}
+	return mariaDB
+}
+
+// onlyMariaDB skips a test of something that MySQL does not have.
+func onlyMariaDB(t *testing.T, what string) {
+	if isMySQL {
+		t.Skip("MySQL has no ", what)
+	}
+}
+
 var dialect = sqltest.Dialect{
-	Kind:    localdb.MariaDB,
+	Kind:    either(localdb.MariaDB, localdb.MySQL),
 	Open:    func(ctx context.Context, dsn string) (sqltest.Store, error) { return mysql.Open(ctx, dsn, count) },
 	Prepare: "XA PREPARE",
 	Commit:  "XA COMMIT",
+}
+
+var (
+	say       = dialect.Kind.Say
+	isolation = either("tx_isolation", "transaction_isolation")
+)
+
+// atLevel goes after a data source name.
+func atLevel(level string) string { return "&" + isolation + "=%27" + level + "%27" }
+
+// built is a routine's body that runs the SQL which an expression gives.
+func built(expression string) string {
+	return either(`EXECUTE IMMEDIATE `+expression, `BEGIN SET @built = `+expression+`; PREPARE built FROM @built; EXECUTE built; END`)
+}
+
+// sequence is a table of the numbers from 1 up, as seq.
+func sequence(last int) string {
+	return fmt.Sprintf(either(`seq_1_to_%d`, `JSON_TABLE(CONCAT('[', REPEAT('0,', %d - 1), '0]'), '$[*]' COLUMNS (seq FOR ORDINALITY)) AS numbers`), last)
+}
+
+var mariaDBSyntax = regexp.MustCompile(`EXECUTE IMMEDIATE|RETURNING|BEGIN NOT ATOMIC|SET STATEMENT|ORACLE|SEQUENCE|NEXTVAL|SYSTEM VERSIONING|EMPTY_STRING_IS_NULL`)
+
+// understood reports whether the server has the syntax of some SQL.
+func understood(sql ...string) bool {
+	return !isMySQL || !slices.ContainsFunc(sql, mariaDBSyntax.MatchString)
 }
 
 func count(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
@@ -39,7 +89,11 @@ func open(t *testing.T, dsn string, handler mysql.Handler, opts ...mysql.Option)
 	return store
 }
 
-func TestMain(m *testing.M) { dialect.Main(m) }
+func TestMain(m *testing.M) {
+	flag.Bool("mysql", false, "run on MySQL, and not on MariaDB")
+	os.Setenv(onMySQL, fmt.Sprint(isMySQL))
+	dialect.Main(m)
+}
 
 func TestConformance(t *testing.T) { dialect.Apart(t).Run(t) }
 
@@ -48,11 +102,11 @@ func TestANewConnectionMustLeadToTheSameDatabase(t *testing.T) {
 }
 
 func TestAFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T) {
-	dialect.AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, `SET GLOBAL rpl_semi_sync_master_enabled = 0`)
+	dialect.AFailoverNeedsAnOperatorOnlyIfItLostSomething(t, say(`SET GLOBAL rpl_semi_sync_master_enabled = 0`))
 }
 
 func TestNoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t *testing.T) {
-	dialect.NoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t, `SET GLOBAL rpl_semi_sync_master_enabled = 0`)
+	dialect.NoWorkIsTakenAfterAFailoverUntilNothingIsFoundLost(t, say(`SET GLOBAL rpl_semi_sync_master_enabled = 0`))
 }
 
 func TestAKeyCommitsOnceThoughAReplicaHasAnotherDatabase(t *testing.T) {
@@ -64,7 +118,7 @@ func BenchmarkParts(b *testing.B) { dialect.Parts(b) }
 func TestWrongSetUpIsReportedWithTheFix(t *testing.T) {
 	dialect.WrongSetUp(t, []string{"innodb_flush_log_at_trx_commit=2", "log_bin=binlog", "sync_binlog=0"},
 		"SET GLOBAL innodb_flush_log_at_trx_commit = 1", "SET GLOBAL sync_binlog = 1")
-	dialect.WrongSetUp(t, []string{"rpl_semi_sync_master_enabled=ON"}, "set log_bin")
+	dialect.WrongSetUp(t, []string{say("rpl_semi_sync_master_enabled=ON"), "skip_log_bin"}, "set log_bin")
 }
 
 func TestEscrowRecipe(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 func TestARoutineIsKnownByEverySpellingOfItsName(t *testing.T) {
 	outside := dialect.Database(t)
 	rows, err := outside.Query(`SELECT seq, CONV(HEX(WEIGHT_STRING(CONVERT(CHAR(seq USING utf32) USING utf8mb3) COLLATE utf8mb3_general_ci)), 16, 10)
-		FROM seq_1_to_65535 WHERE seq NOT BETWEEN 55296 AND 57343`)
+		FROM ` + sequence(65535) + ` WHERE seq NOT BETWEEN 55296 AND 57343`)
 	sqltest.Check(t, err)
 	defer rows.Close()
 	alike := 0

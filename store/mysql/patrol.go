@@ -45,7 +45,7 @@ func (s *Store) endStalled(ctx context.Context, began map[statement]time.Time) e
 	var milliseconds float64
 	ages := map[statement]time.Duration{}
 	// To end a wait for the standby would end it for all that commit in the same group.
-	err = read(ctx, conn, clean, `SELECT id, query_id, time_ms FROM information_schema.processlist
+	err = read(ctx, conn, clean, `SELECT id, `+s.flavor.lastStatement+` FROM information_schema.processlist
 		WHERE IS_USED_LOCK(`+s.busyLock("id")+`) = id AND COALESCE(state, '') NOT LIKE 'Waiting for semi-sync%' AND COALESCE(info, '') NOT RLIKE '^(SET STATEMENT .* FOR BEGIN NOT ATOMIC )?XA '`,
 		[]any{&last.session, &last.id, &milliseconds}, func() { ages[last] = time.Duration(milliseconds * float64(time.Millisecond)) })
 	if err := errors.Join(err, conn.Close()); err != nil {

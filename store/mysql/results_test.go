@@ -43,7 +43,7 @@ func TestCodeThatSwallowsErrorsMayAskForItsOwnResults(t *testing.T) {
 		handler + write + `IF FALSE THEN DELETE FROM counts; END IF; ` + ask:                                                                                                                2,
 		handler + `SET @a = 0; REPEAT SET @a = @a + 1; DELETE FROM counts; UNTIL ROW_COUNT() = 0 END REPEAT; `:                                                                              2,
 		handler + `SELECT n INTO @b FROM counts; ` + ask + write:                                                                                                                            1,
-		`PREPARE s FROM 'UPDATE counts SET n = ?'; EXECUTE s USING 7; GET DIAGNOSTICS @a = ROW_COUNT; DEALLOCATE PREPARE s; `:                                                               1,
+		`PREPARE s FROM 'UPDATE counts SET n = ?'; SET @b = 7; EXECUTE s USING @b; GET DIAGNOSTICS @a = ROW_COUNT; DEALLOCATE PREPARE s; `:                                                  1,
 
 		handler + `IF FALSE THEN DELETE FROM counts; END IF; ` + ask:                                                asAlone,
 		handler + `IF FALSE THEN DELETE FROM counts; ELSEIF TRUE THEN SET @b = 1; ELSE ` + write + `END IF; ` + ask: asAlone,
@@ -54,6 +54,9 @@ func TestCodeThatSwallowsErrorsMayAskForItsOwnResults(t *testing.T) {
 		handler + `SELECT 1 INTO @b; SET @a = @@session.warning_count; ` + write:                                    asAlone,
 		`DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN SHOW ERRORS; END; ` + ask + write:                              asAlone,
 	} {
+		if !understood(body) {
+			continue
+		}
 		n++
 		db.Do(fmt.Sprintf(`CREATE PROCEDURE p%d() BEGIN %sEND`, n, body))
 		req := sqltest.Request(n, fmt.Sprintf("INSERT INTO earlier VALUES (1), (2), (3)\nCALL p%d()", n))
@@ -96,6 +99,9 @@ func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
 			`CREATE TRIGGER a BEFORE UPDATE ON noted FOR EACH ROW CALL p()`}, `UPDATE noted SET n = 2`},
 		"Oracle's spelling": {[]string{oracle, `CREATE PROCEDURE p AS BEGIN SET @a = SQL%ROWCOUNT; ` + write + `END`}, `CALL p()`},
 	} {
+		if !understood(c.setup...) {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			db, got := dialect.Database(t), 0
 			conn, err := db.Conn(t.Context())
@@ -112,7 +118,11 @@ func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
 				return tx.QueryRowContext(ctx, `SELECT @a`).Scan(&got)
 			})
 			req := sqltest.Request(1, "INSERT INTO earlier VALUES (1), (2), (3)\n"+c.call)
-			if err := store.Prepare(t.Context(), req); err != nil || got != 3 {
+			want := 3
+			if isMySQL && strings.Contains(name, "trigger's") { // whose write there sets the count
+				sqltest.Check(t, errors.Join(runLines(t.Context(), conn, req), conn.QueryRowContext(t.Context(), `SELECT @a`).Scan(&want)))
+			}
+			if err := store.Prepare(t.Context(), req); err != nil || got != want {
 				t.Errorf("the count is %d, and Prepare = %v", got, err)
 			}
 			sqltest.Check(t, store.Abort(t.Context(), req.Part))
@@ -121,6 +131,7 @@ func TestCodeThatHasNotYetWrittenSeesTheLastRowCount(t *testing.T) {
 }
 
 func TestOracleCodeThatSwallowsErrorsMayAskForItsOwnCount(t *testing.T) {
+	onlyMariaDB(t, "Oracle mode")
 	db := dialect.Database(t)
 	conn, err := db.Conn(t.Context())
 	sqltest.Check(t, err)
@@ -152,14 +163,15 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 	const warn = `INSERT IGNORE INTO counts VALUES ('a', 1), ('b', 1), ('c', 1)`
 	var script []string
 	var got int
-	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
+	handler := func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
 		for _, statement := range script[:len(script)-1] {
 			if _, err := tx.ExecContext(ctx, statement); err != nil {
 				return err
 			}
 		}
 		return tx.QueryRowContext(ctx, script[len(script)-1]).Scan(&got)
-	})
+	}
+	store := open(t, db.DSN, handler)
 	var n uint32
 	play := func(statements ...string) error {
 		n, script, got = n+1, statements, 0
@@ -188,16 +200,25 @@ func TestAHandlerGetsTheResultsThatASessionWould(t *testing.T) {
 		{`SELECT k FROM counts`, warn, `CALL skipped()`, `SELECT @@warning_count`},
 		{`SELECT k FROM counts`, `CALL skipped()`, `SELECT FOUND_ROWS()`},
 		{`SELECT k FROM counts`, `CALL skipped()`, `SELECT 3 + @@error_count`},
-		{`SELECT seq FROM seq_1_to_1000`, update, update, `CALL skipped()`, `SELECT FOUND_ROWS() - 997`},
+		{`SELECT seq FROM ` + sequence(1000), update, update, `CALL skipped()`, `SELECT FOUND_ROWS() - 997`},
 		{`SELECT k FROM counts`, update, `CALL found()`},
 		{`SELECT k FROM counts`, update, `SELECT counted()`},
 		{`SELECT 1`, update, `CALL listed()`, `SELECT FOUND_ROWS()`},
 	} {
-		if err := play(statements...); err != nil || got != 3 {
+		want := 3
+		if !understood(statements...) {
+			continue
+		} else if script = statements; isMySQL { // where fewer results outlast a statement
+			tx, err := db.Begin()
+			sqltest.Check(t, err)
+			sqltest.Check(t, errors.Join(handler(t.Context(), tx, keelwright.Request{}), tx.Rollback()))
+			want = got
+		}
+		if err := play(statements...); err != nil || got != want {
 			t.Errorf("%q gave %d, %v", statements, got, err)
 		}
 	}
-	for _, write := range []string{update, `CALL written()`, `UPDATE counts SET n = (SELECT 7)`, `EXECUTE IMMEDIATE '` + update + `'`} {
+	for _, write := range []string{update, `CALL written()`, `UPDATE counts SET n = (SELECT 7)`, either(`EXECUTE IMMEDIATE '`+update+`'`, update)} {
 		if err := play(`SELECT k FROM counts`, write, `SELECT FOUND_ROWS()`); err != nil || got != 3 {
 			t.Errorf("after %s, the count is %d, %v", write, got, err)
 		}

@@ -18,19 +18,15 @@ type sentry struct {
 	original []string // its answer before the first statement
 	used     bool     // since the server was last asked
 	copiedTo *sqlwork.Session
-	snapshot
-}
 
-// A snapshot has a session's user variables.
-type snapshot struct {
-	variables []string // the names of those that have had a value
+	variables []string // the names of the user variables that have had a value
 	copy      string   // a statement that sets them
 }
 
 func (s *Store) newSentry() sqlwork.Sentry {
 	// A session may fall from the server's default to READ COMMITTED, but not rise from that.
-	isRaised := fmt.Sprintf(`@@tx_isolation = 'SERIALIZABLE' OR @@tx_isolation = 'REPEATABLE-READ' AND (%t OR @@global.tx_isolation <> @@tx_isolation)`, s.namesIsolation)
-	return &sentry{store: s, settings: `SELECT CONCAT_WS(',', ` + isRaised + `, ` + settingsDigest + `) LIMIT 1`}
+	isRaised := fmt.Sprintf(`@@%s = 'SERIALIZABLE' OR @@%[1]s = 'REPEATABLE-READ' AND (%t OR @@global.%[1]s <> @@%[1]s)`, s.flavor.isolation, s.namesIsolation)
+	return &sentry{store: s, settings: `SELECT CONCAT_WS(',', ` + isRaised + `, ` + s.flavor.settingsDigest() + `) LIMIT 1`}
 }
 
 func (s *sentry) BeforePlain(ctx context.Context, ask sqlwork.Ask, _ string, _ []driver.NamedValue) (err error) {
@@ -67,7 +63,7 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, work *sqlwor
 
 // mayUseVariables keeps a connection's scratch space out of work that has no use for it, where it would get in the way of another's; see errOthersState.
 func (s *sentry) mayUseVariables(statement string) bool {
-	own, stored := s.store.surveys.latest().code.traitsOf(statement)
+	own, stored := s.store.surveyed.Load().code.traitsOf(statement)
 	return (own|stored)&usesSession != 0
 }
 
@@ -81,8 +77,8 @@ func (s *sentry) inspect(ctx context.Context, ask sqlwork.Ask) error {
 	return s.take(ctx, ask)
 }
 
-func (s *snapshot) take(ctx context.Context, ask sqlwork.Ask) error {
-	names, err := ask(ctx, `SELECT LOWER(variable_name) FROM information_schema.user_variables WHERE variable_value IS NOT NULL LIMIT 1000000`)
+func (s *sentry) take(ctx context.Context, ask sqlwork.Ask) error {
+	names, err := ask(ctx, `SELECT LOWER(variable_name) FROM `+s.store.flavor.userVariables+` WHERE variable_value IS NOT NULL LIMIT 1000000`)
 	if err != nil {
 		return err
 	}
@@ -91,7 +87,7 @@ func (s *snapshot) take(ctx context.Context, ask sqlwork.Ask) error {
 }
 
 // readVariables has the server write each value as a literal of the same type. Digits alone would be read as a signed integer.
-func (s *snapshot) readVariables(ctx context.Context, ask sqlwork.Ask) error {
+func (s *sentry) readVariables(ctx context.Context, ask sqlwork.Ask) error {
 	var assignments []string
 	for _, name := range s.variables {
 		literal, err := ask(ctx, fmt.Sprintf(`SELECT CAST(CASE WHEN %[1]s IS NULL THEN 'NULL'
@@ -100,7 +96,7 @@ func (s *snapshot) readVariables(ctx context.Context, ask sqlwork.Ask) error {
 			WHEN kind LIKE 'INT%%' OR kind = 'DECIMAL' THEN CAST(%[1]s AS BINARY)
 			WHEN kind = 'DOUBLE' THEN CONCAT('CAST(''', CAST(%[1]s AS BINARY), ''' AS DOUBLE)')
 			ELSE CONCAT('_', CHARSET(%[1]s), ' X''', HEX(CAST(%[1]s AS BINARY)), ''' COLLATE ''', COLLATION(%[1]s), '''') END AS BINARY)
-			FROM (SELECT MAX(variable_type) AS kind FROM information_schema.user_variables WHERE LOWER(variable_name) = _utf8mb4 X'%[2]x') AS one`, variable(name), name))
+			FROM (SELECT `+s.store.flavor.variableKind+` AS kind) AS one`, variable(name), name))
 		if err != nil {
 			return err
 		}

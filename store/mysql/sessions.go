@@ -12,58 +12,68 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
 // A session begins with the server's defaults and the data source name's settings, which are the application's to choose.
 // So the store sets each variable that it relies on.
 const (
-	// everySession is for all of the store's connections. The idle limit also detaches what a frozen replica has prepared,
-	// for another to finish. For unique_checks, see errBulk.
-	everySession = `autocommit = 1, unique_checks = 1, skip_replication = 0, tx_isolation = 'READ-COMMITTED',
-		idle_write_transaction_timeout = 0, idle_readonly_transaction_timeout = 0, idle_transaction_timeout = %.0f`
-
-	// unlimited lifts the limits that would cut one of the store's own statements short, or refuse it.
-	unlimited = `sql_safe_updates = 0, sql_big_selects = 1, sql_select_limit = 18446744073709551615, max_statement_time = 0`
+	// everySession is for all of the store's connections, which get their flavor's assignments too. For unique_checks, see errBulk.
+	// Each flavor has a limit on idleness, which also detaches what a frozen replica has prepared, for another to finish.
+	everySession = `autocommit = 1, unique_checks = 1`
 
 	// ownSession is for the connections that run none of the application's SQL.
-	ownSession = unlimited + `, NAMES utf8mb4, sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', sql_auto_is_null = 0, tx_read_only = 0,
-		completion_type = 'NO_CHAIN', default_regex_flags = DEFAULT, max_error_count = 64, lock_wait_timeout = 86400, innodb_lock_wait_timeout = 1`
+	ownSession = `NAMES utf8mb4, sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', sql_auto_is_null = 0,
+		completion_type = 'NO_CHAIN', lock_wait_timeout = 86400, innodb_lock_wait_timeout = 1`
 
 	// partSession is for those that do. A wait there lasts until the lease or the vote's deadline ends it; see [transaction.limited].
 	partSession = `innodb_lock_wait_timeout = 3600`
+
+	noRowLimit = `18446744073709551615`
 )
 
-// ifAllowed are settings that need a privilege, or that older servers lack. See logsStatements for the first. With the second,
+// ifAllowed are settings that need a privilege, or that some servers lack. See logsStatements for the first. With the second,
 // which MariaDB 11.6 turned on, work whose reads lock would fail at any row that has changed since its first read.
-var ifAllowed = []string{logRows, `SET SESSION innodb_snapshot_isolation = OFF`}
+// The third is MySQL's, which allows no temporary table in a transaction that is to be detached at its vote.
+var ifAllowed = []string{logRows, `SET SESSION innodb_snapshot_isolation = OFF`, `SET SESSION xa_detach_on_prepare = OFF`}
 
 // sessions sets up each new connection.
 type sessions struct {
 	driver.Connector
-	settings       string // ownSession or partSession
-	namesIsolation bool   // the data source name does
+	store    *Store
+	forParts bool // and so for the application's SQL
 }
 
 // A session is one such connection.
 type session struct {
 	driverConn
+	store    *Store
+	id       uint64
 	conflict atomic.Pointer[error] // see watchRows
+	patience atomic.Int64          // see limitWaits
+	spoiled  atomic.Bool           // see watch
+
+	wantsSingle bool        // see checkSingle
+	inBatch     atomic.Bool // of the store's own
 
 	// These are for a connection that runs the application's SQL, and belong to whoever has taken it from the pool.
-	isolation string // the level that was chosen for the session, if any
-	settings  string // its first settingsDigest
-	expected  traces // if only the store has left any
-	spotless  bool   // the vote has found no others
+	isolation    string // the level that was chosen for the session, if any
+	serversLevel string // the server's default, when it was last read
+	limits       string // assignments that give it its first limits on rows
+	settings     string // its first settingsDigest
+	expected     traces // if only the store has left any
+	isTraced     bool   // they have been read once
 }
+
+// IsValid implements [driver.Validator].
+func (c *session) IsValid() bool { return !c.spoiled.Load() && c.driverConn.IsValid() }
 
 func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 	conn, err := s.Connector.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	made := &session{driverConn: conn.(driverConn)}
+	made := &session{driverConn: conn.(driverConn), store: s.store}
 	if err := s.setUp(ctx, made); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
@@ -76,21 +86,26 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 			return err
 		}
 	}
-	var level, serversLevel string
-	if err := c.scan(ctx, `SELECT @@tx_isolation, @@global.tx_isolation LIMIT 1`, &level, &serversLevel); err != nil {
+	f := s.store.flavor
+	var level string
+	err := c.scan(ctx, fmt.Sprintf(`SELECT CONNECTION_ID(), CONCAT('sql_select_limit = ', @@sql_select_limit, ', sql_big_selects = ', @@sql_big_selects + 0),
+		 @@%s, @@global.%[1]s LIMIT 1`, f.isolation), &c.id, &c.limits, &level, &c.serversLevel)
+	if err != nil {
 		return err
 	}
-	if s.namesIsolation || level != serversLevel {
+	if s.store.namesIsolation || level != c.serversLevel {
 		c.isolation = level
 	}
-	_, err := c.ExecContext(ctx, fmt.Sprintf(`SET `+everySession+`, `+s.settings, sqlstore.IdleLimit.Seconds()), nil)
-	if err != nil || s.settings == ownSession {
+	settings := ownSession + `, ` + f.ownSession
+	if s.forParts {
+		settings = partSession
+	}
+	_, err = c.ExecContext(ctx, `SET `+everySession+`, `+f.everySession+`, `+settings, nil)
+	if err != nil || !s.forParts {
 		return err
 	}
-	if err := c.scan(ctx, `SELECT `+settingsDigest+` LIMIT 1`, &c.settings); err != nil {
-		return err
-	}
-	return c.scan(ctx, `SET STATEMENT `+unlimited+` FOR SELECT `+traceColumns+fromTraces, c.expected.columns()...)
+	c.wantsSingle = s.store.wantsSingle
+	return c.scan(ctx, `SELECT `+f.settingsDigest()+` LIMIT 1`, &c.settings)
 }
 
 // scan reads the one row of a query, before package sql has the connection.
@@ -124,30 +139,9 @@ func namesIsolation(config *mysql.Config) bool {
 }
 
 // settingsDigest covers the settings that change what a statement means. A compound statement does not show the first.
-const settingsDigest = `MD5(CONCAT_WS(',', @@sql_select_limit, DATABASE(), CURRENT_ROLE(), @@sql_mode, @@time_zone, @@lc_time_names,
+func (f *flavor) settingsDigest() string {
+	return `SHA2(CONCAT_WS(',', @@sql_select_limit, DATABASE(), CURRENT_ROLE(), @@sql_mode, @@time_zone, @@lc_time_names,
 	@@foreign_key_checks, @@unique_checks, @@character_set_client, @@character_set_results, @@collation_connection, @@max_join_size,
 	@@max_sort_length, @@sql_safe_updates, @@sql_auto_is_null, @@div_precision_increment, @@group_concat_max_len, @@default_week_format,
-	@@auto_increment_increment, @@auto_increment_offset, ABS(@@timestamp - UNIX_TIMESTAMP(SYSDATE())) > 60, @@tx_read_only, @@autocommit,
-	@@old_mode, @@max_recursive_iterations, @@check_constraint_checks, @@system_versioning_asof))`
-
-// traces are the server's account of what has been done in a session that no rollback undoes. It counts statements of each kind,
-// also those in routines and those that it refuses.
-type traces struct {
-	endings   int64  // see [ErrEnded]
-	changes   int64  // to the session. The driver cannot reset one, so after any of these the connection is closed.
-	variables string // likewise; a digest, since a query can assign them too
-}
-
-const (
-	changeCounters = `'COM_SET_OPTION', 'COM_CHANGE_DB', 'COM_CREATE_TEMPORARY_TABLE', 'COM_PREPARE_SQL', 'COM_HA_OPEN'`
-
-	traceColumns = `endings, changes, (SELECT BIT_XOR(CAST(CONV(LEFT(MD5(CONCAT(variable_name, '=', variable_value)), 15), 16, 10) AS UNSIGNED))
-		FROM information_schema.user_variables)`
-	fromTraces = ` FROM (SELECT CAST(SUM(IF(variable_name IN (` + changeCounters + `), 0, variable_value)) AS SIGNED) AS endings,
-		CAST(SUM(IF(variable_name IN (` + changeCounters + `), variable_value, 0)) AS SIGNED) AS changes
-		FROM information_schema.session_status WHERE variable_name IN (` + changeCounters + `, ` + endingCounters + `)) AS counts`
-)
-
-func (t *traces) columns(after ...any) []any {
-	return append([]any{&t.endings, &t.changes, &t.variables}, after...)
+	@@auto_increment_increment, @@auto_increment_offset, ABS(@@timestamp - UNIX_TIMESTAMP(SYSDATE())) > 60, @@autocommit, ` + f.moreSettings + `), 256)`
 }

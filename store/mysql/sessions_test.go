@@ -33,8 +33,8 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 		`SELECT go_east()`:                 `@@time_zone = '+07:00'`,
 		`SELECT @keelwright_session := 1`:  `@keelwright_session IS NOT NULL`,
 		`SELECT 'acme' INTO @tenant`:       `@tenant IS NOT NULL`,
-		`CREATE TEMPORARY TABLE counts (k VARCHAR(200) PRIMARY KEY, n INT) SELECT 'stale' AS k, 1 AS n`: `(SELECT COUNT(*) FROM information_schema.session_status
-			WHERE variable_name = 'Com_create_temporary_table' AND variable_value > 0)`,
+		`CREATE TEMPORARY TABLE counts (k VARCHAR(200) PRIMARY KEY, n INT) SELECT 'stale' AS k, 1 AS n`: either(`(SELECT COUNT(*) FROM information_schema.session_status
+			WHERE variable_name = 'Com_create_temporary_table' AND variable_value > 0)`, `(SELECT COUNT(*) FROM counts)`),
 	} {
 		db, ctx := dialect.Database(t), t.Context()
 		db.Do(`CREATE FUNCTION go_east() RETURNS INT BEGIN SET time_zone = '+07:00'; RETURN 1; END`)
@@ -65,17 +65,17 @@ func TestAJoinedCallObeysOrRefusesTheSettingsOfItsPool(t *testing.T) {
 		name, params, global, statement string
 		refused                         bool
 	}{
-		{name: "control", params: "&tx_isolation=%27READ-COMMITTED%27", global: "SERIALIZABLE"},
-		{name: "the data source name", params: "&tx_isolation=%27REPEATABLE-READ%27", refused: true},
+		{name: "control", params: atLevel("READ-COMMITTED"), global: "SERIALIZABLE"},
+		{name: "the data source name", params: atLevel("REPEATABLE-READ"), refused: true},
 		{name: "the server", global: "SERIALIZABLE", refused: true},
 		{name: "a statement", statement: "SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE", refused: true},
-		{name: "a variable", statement: "SET @@tx_isolation = 'SERIALIZABLE'", refused: true},
+		{name: "a variable", statement: "SET @@" + isolation + " = 'SERIALIZABLE'", refused: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 			db := serve(t, cluster, outside.DSN+"&time_zone=%27%2B09%3A00%27"+c.params)
-			outside.Do(`SET GLOBAL tx_isolation = '` + cmp.Or(c.global, "REPEATABLE-READ") + `'`)
-			defer outside.Do(`SET GLOBAL tx_isolation = DEFAULT`)
+			outside.Do(`SET GLOBAL ` + isolation + ` = '` + cmp.Or(c.global, "REPEATABLE-READ") + `'`)
+			defer outside.Do(`SET GLOBAL ` + isolation + ` = DEFAULT`)
 			var zone string
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
 				_, err := db.ExecContext(ctx, cmp.Or(c.statement, "DO 0"))
@@ -101,7 +101,7 @@ func TestAJoinedCallLocksTheGapsThatTheServersDefaultWould(t *testing.T) {
 				if err := tx.QueryRow(`SELECT COUNT(*) FROM counts FOR UPDATE`).Scan(new(int)); err != nil {
 					return err
 				}
-				_, _ = outside.Exec(`SET STATEMENT innodb_lock_wait_timeout = 0 FOR INSERT INTO counts VALUES ('another customer', 1)`)
+				_ = atOnce(outside, `INSERT INTO counts VALUES ('another customer', 1)`)
 				_, err = tx.Exec(`INSERT INTO counts VALUES ('this customer', 1)`)
 				return errors.Join(err, tx.Commit())
 			}
@@ -214,7 +214,7 @@ func TestEachJoinedConnectionHasItsOwnLastInsertID(t *testing.T) {
 	conn, err := db.Conn(t.Context())
 	sqltest.Check(t, err)
 	defer conn.Close()
-	for _, way := range []string{"", "# a comment\n", "SET STATEMENT max_statement_time = 9 FOR "} {
+	for _, way := range []string{"", "# a comment\n", either("SET STATEMENT max_statement_time = 9 FOR ", "/* a comment */")} {
 		for _, question := range []string{`LAST_INSERT_ID()`, `@@identity`, `latest()`} {
 			var got, want int64
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {

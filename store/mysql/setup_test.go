@@ -16,7 +16,8 @@ import (
 
 // requiredGrants are those of docs/guides/mariadb.md.
 func requiredGrants(db *sqltest.Database) []string {
-	return []string{"REFERENCES, PROCESS ON *.*", "SELECT ON mysql.proc", "TRIGGER ON " + db.Name() + ".*"}
+	return append([]string{"REFERENCES ON *.*", "PROCESS ON *.*", "TRIGGER ON `" + db.Name() + "`.*"}, either([]string{"SELECT ON mysql.proc"},
+		[]string{"SHOW_ROUTINE ON *.*", "REPLICATION CLIENT ON *.*", "XA_RECOVER_ADMIN ON *.*", "SELECT ON performance_schema.*"})...)
 }
 
 // asUser makes a user who may work in a database, and has some further grants. It returns that user's data source name.
@@ -48,12 +49,29 @@ func wantRefusal(t *testing.T, dsn string, says ...string) (fixes []string) {
 	return fixes
 }
 
+func allowOtherEngines(db *sqltest.Database) {
+	if isMySQL {
+		db.Restart("disabled_storage_engines=")
+	} else {
+		db.Do(`SET GLOBAL enforce_storage_engine = NULL`)
+	}
+}
+
 func TestOneRefusalHasAllTheLinesToPaste(t *testing.T) {
 	db := dialect.Apart(t, "log_bin=binlog", "sync_binlog=0", "innodb_flush_log_at_trx_commit=2", "replicate_do_db=another").Database(t)
-	db.Do(`SET GLOBAL enforce_storage_engine = NULL`, `CREATE TABLE notes (n INT) ENGINE = MyISAM`)
-	dsn := asUser(db, "clerk")
-	db.Do(wantRefusal(t, dsn, "sync_binlog", "innodb_flush_log_at_trx_commit", "replicate_do_db", "enforce_storage_engine", "`notes`",
-		"REFERENCES", "PROCESS", "TRIGGER", "mysql.proc")...)
+	allowOtherEngines(db)
+	db.Do(`CREATE TABLE notes (n INT) ENGINE = MyISAM`)
+	dsn, says := asUser(db, "clerk"), []string{"sync_binlog", "innodb_flush_log_at_trx_commit", "`notes`", "REFERENCES", "PROCESS", "TRIGGER"}
+	if isMySQL { // some of its settings need a restart, and its filters show only to a user who has the grants
+		db.Restart("disabled_storage_engines=MyISAM", "plugin_load=", "performance_schema=OFF", "binlog_ignore_db=another")
+		wantRefusal(t, dsn, "disabled_storage_engines = ARCHIVE", "semisync_source.so", "performance_schema = ON", "XA_RECOVER_ADMIN")
+		wantRefusal(t, db.DSN, "binlog_ignore_db")
+		db.Restart()
+		db.Do(wantRefusal(t, dsn, says...)...)
+		db.Do(wantRefusal(t, dsn, "REPLICATE_DO_DB")...)
+	} else {
+		db.Do(wantRefusal(t, dsn, append(says, "replicate_do_db", "enforce_storage_engine", "mysql.proc")...)...)
+	}
 	store, req := open(t, dsn, count), sqltest.Request(1, "k")
 	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), req), store.Commit(t.Context(), req.Part)))
 	db.WantTotal(1)
@@ -63,22 +81,27 @@ func TestOneRefusalHasAllTheLinesToPaste(t *testing.T) {
 func TestEachGrantIsRequiredAndMayComeFromARole(t *testing.T) {
 	db := showingLocks(t).Database(t)
 	db.Do(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`)
-	all := []string{"REFERENCES ON *.*", "PROCESS ON *.*", "SELECT ON mysql.proc", "TRIGGER ON `" + db.Name() + "`.*",
-		"SELECT ON performance_schema.metadata_locks", "SELECT ON performance_schema.threads"}
+	all := append(requiredGrants(db), either([]string{"SELECT ON performance_schema.metadata_locks", "SELECT ON performance_schema.threads"}, nil)...)
 	db.Do(`CREATE ROLE service`)
 	for i, missing := range all {
 		wantRefusal(t, asUser(db, fmt.Sprint("clerk", i), append(all[:i:i], all[i+1:]...)...), "GRANT "+missing)
 		db.Do(`GRANT ` + missing + ` TO service`)
 	}
-	wantRefusal(t, asUser(db, "hidden", all[0], all[1], all[2], "TRIGGER ON `test%`.*"), "GRANT TRIGGER") // the grant for the exact name hides it
+	wantRefusal(t, asUser(db, "hidden", all[0], all[1], all[3], "TRIGGER ON `test%`.*"), "GRANT TRIGGER") // the grant for the exact name hides it
 	dsn := asUser(db, "member", "service")
-	db.Do(`SET DEFAULT ROLE service FOR member@localhost`)
+	db.Do(`SET DEFAULT ROLE service ` + either("FOR", "TO") + ` member@localhost`)
 	refusesOnly(t, dsn, "FULLTEXT", map[string]bool{`INSERT INTO counts VALUES ('k', 1)`: false, `INSERT INTO goods VALUES ('chain')`: true})
 }
 
-// There is no MySQL to test on, so a MariaDB gives its version.
-func TestMySQLIsRefused(t *testing.T) {
-	wantRefusal(t, dialect.Apart(t, "version=8.4.2").Database(t).DSN, "MySQL is not supported")
+// A MariaDB can be told to give any version. One of its own series is the control.
+func TestAVersionThatHasNotBeenTestedIsRefused(t *testing.T) {
+	onlyMariaDB(t, "setting for its version")
+	db := dialect.Apart(t, "version=10.11.99-MariaDB").Database(t)
+	db.Store()
+	for _, version := range []string{"10.6.21-MariaDB", "10.1.1-MariaDB", "11.4.5-MariaDB-log", "8.0.42", "8.40.1", "9.6.0"} {
+		db.Restart("version=" + version)
+		wantRefusal(t, db.DSN, version, "use MariaDB 10.11 or MySQL 8.4")
+	}
 }
 
 // With a limit of one row, a reading of the catalog that obeyed it would find only the first table, and no routine but the first.
@@ -92,7 +115,8 @@ func TestTheSurveyIsWholeWhateverTheServersLimitOnRows(t *testing.T) {
 			t.Errorf("%s: Run = %v", statement, err)
 		}
 	}
-	outside.Do(overriding+`CREATE TABLE c (n INT) ENGINE = MyISAM`, overriding+`CREATE TABLE d (n INT) ENGINE = MyISAM`)
+	allowOtherEngines(outside)
+	outside.Do(`CREATE TABLE c (n INT) ENGINE = MyISAM`, `CREATE TABLE d (n INT) ENGINE = MyISAM`, `SET GLOBAL sql_select_limit = 1`)
 	wantRefusal(t, outside.DSN, "`c`", "`d`")
 }
 
@@ -104,6 +128,9 @@ func TestTheStoreWorksWhateverTheServersDefaults(t *testing.T) {
 		{"group_concat_max_len", "4"}, {"max_error_count", "0"}, {"sql_mode", "'ORACLE'"}, {"sql_mode", "'ANSI,TRADITIONAL,ONLY_FULL_GROUP_BY'"},
 		{"sql_mode", "'EMPTY_STRING_IS_NULL,HIGH_NOT_PRECEDENCE,NO_BACKSLASH_ESCAPES,PAD_CHAR_TO_FULL_LENGTH'"},
 	} {
+		if !understood(c.value) {
+			c.value = "'HIGH_NOT_PRECEDENCE,NO_BACKSLASH_ESCAPES,PAD_CHAR_TO_FULL_LENGTH'"
+		}
 		t.Run(c.variable+"="+c.value, func(t *testing.T) {
 			outside, ctx, name := dialect.Database(t), t.Context(), fmt.Sprint("yard", i)
 			outside.Do(`SET GLOBAL ` + c.variable + ` = ` + c.value)
@@ -133,6 +160,7 @@ func TestTheStoreWorksWhateverTheServersDefaults(t *testing.T) {
 
 // That is MariaDB 11.8's default. The row changes after the work's first read.
 func TestSnapshotIsolationDoesNotFailWork(t *testing.T) {
+	onlyMariaDB(t, "innodb_snapshot_isolation")
 	outside, cluster := dialect.Apart(t, "innodb_snapshot_isolation=ON").Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE TABLE customers (id INT PRIMARY KEY)`, `INSERT INTO counts VALUES ('k', 0)`)
 	db := serve(t, cluster, outside.DSN)
@@ -159,7 +187,7 @@ func TestAStandbyWithAReplicationFilterGivesNoAnswersOncePromoted(t *testing.T) 
 	}()
 	sqltest.Check(t, err)
 	defer waiting.Close()
-	standby.Do(`STOP SLAVE`, `SET GLOBAL replicate_ignore_table = '`+db.Name()+`.counts'`, `START SLAVE`)
+	standby.Do(say(`STOP SLAVE`), fmt.Sprintf(either(`SET GLOBAL replicate_ignore_table = '%s.counts'`, `CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (%s.counts)`), db.Name()), say(`START SLAVE`))
 	sqltest.Check(t, errors.Join(store.Prepare(ctx, req), store.Commit(ctx, req.Part), pair.FailOver()))
 	standby.WantTotal(0) // the commit is lost there
 

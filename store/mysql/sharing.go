@@ -14,7 +14,7 @@ import (
 
 var (
 	errOthersSetting = errors.New("mysql: the connections in a Keelwright transaction share a session, and another one has changed a setting of it: " +
-		"put the setting in the data source name, use SET STATEMENT, or put it back before another connection runs a statement")
+		"put the setting in the data source name, set it for one statement, or put it back before another connection runs a statement")
 	errOthersState = errors.New("mysql: the connections in a Keelwright transaction share a session, and two of them at once use its user variables, " +
 		"temporary tables or PREPAREs: use those on one connection, or in one database transaction")
 	errOthersResult = errors.New("mysql: the connections in a Keelwright transaction share a session, whose ROW_COUNT(), FOUND_ROWS(), LASTVAL() or LAST_INSERT_ID() is not this one's: " +
@@ -59,7 +59,7 @@ func (w *work) share(next sqlwork.Sender, found traits) error {
 	defer cancel()
 	var id uint64
 	var settings string
-	err := w.conn.QueryRowContext(ctx, fmt.Sprintf(`SELECT LAST_INSERT_ID(), LAST_INSERT_ID(%d), %s LIMIT 1`, s.insertIDs[next], settingsDigest)).
+	err := w.conn.QueryRowContext(ctx, fmt.Sprintf(`SELECT LAST_INSERT_ID(), LAST_INSERT_ID(%d), %s LIMIT 1`, s.insertIDs[next], w.store.flavor.settingsDigest())).
 		Scan(&id, new(any), &settings)
 	if s.insertIDs[last] = id; err == nil && settings != w.session.settings && overlaps(s.loan, lastLoan) {
 		return errOthersSetting

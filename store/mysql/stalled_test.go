@@ -41,7 +41,7 @@ func TestWorkIsFinishedWhileTwoSessionsOptimize(t *testing.T) {
 			time.Sleep(300 * time.Millisecond) // for the server to see that the connection has ended
 			for _, table := range tables {
 				done := sqltest.Go(func() error { _, err := db.Exec(`OPTIMIZE TABLE ` + table); return err })
-				waiter := `SELECT COALESCE(MAX(id), 0) FROM information_schema.processlist WHERE db = DATABASE() AND info = 'OPTIMIZE TABLE ` + table + `' AND time_ms > 300`
+				waiter := dialect.Maintainer(table)
 				sqltest.Eventually(t, "the maintenance waits", func() bool { return db.Number(waiter) > 0 })
 				defer func() {
 					_, _ = db.Exec(fmt.Sprint(`KILL `, db.Number(waiter))) // fails if it has ended
@@ -98,6 +98,9 @@ func TestADumpGetsItsLocksWhileWorkKeepsComing(t *testing.T) {
 				voting, cancel := context.WithTimeout(ctx, time.Second+time.Duration(n%7)*100*time.Millisecond)
 				var err error
 				if caller%2 == 0 {
+					if caller%4 == 0 {
+						req = copied(req)
+					}
 					err = store.Prepare(voting, req)
 				} else if work, beginErr := store.Begin(voting, req.Service, keelwright.WorkInfo{Client: fmt.Sprint(n)}); beginErr != nil {
 					err = beginErr
@@ -123,10 +126,12 @@ func TestADumpGetsItsLocksWhileWorkKeepsComing(t *testing.T) {
 	conn, err := db.Conn(t.Context())
 	sqltest.Check(t, err)
 	defer conn.Close()
+	_, err = conn.ExecContext(t.Context(), `SET lock_wait_timeout = 30`)
+	sqltest.Check(t, err)
 	for range 3 {
 		before := commits.Load()
 		sqltest.Eventually(t, "work commits", func() bool { return commits.Load() > before+100 })
-		_, err := conn.ExecContext(t.Context(), `LOCK TABLES keelwright_claim READ, keelwright_copy READ, keelwright_fence READ, keelwright_work READ WAIT 30`)
+		_, err := conn.ExecContext(t.Context(), `LOCK TABLES keelwright_claim READ, keelwright_copy READ, keelwright_fence READ, keelwright_work READ`)
 		sqltest.Check(t, err)
 		_, err = conn.ExecContext(t.Context(), `UNLOCK TABLES`)
 		sqltest.Check(t, err)
@@ -136,35 +141,34 @@ func TestADumpGetsItsLocksWhileWorkKeepsComing(t *testing.T) {
 // A successor that has not been told the outcome needs the roster, to ask for it.
 func TestAPartIsRecoveredWhileTwoSessionsOptimize(t *testing.T) {
 	db, ctx, whole, worked := dialect.Database(t), t.Context(), sqltest.Request(1, "a"), sqltest.Request(2, "b")
+	long := copied(sqltest.Request(3, "c"))
 	whole.Roster, worked.Roster = []byte("one"), []byte("another")
 	first, successor := open(t, db.DSN, count), open(t, db.DSN, count)
 	work, err := first.Begin(ctx, worked.Service, keelwright.WorkInfo{})
 	sqltest.Check(t, err)
-	sqltest.Check(t, errors.Join(work.Call(ctx, worked), work.Prepare(ctx, worked), first.Prepare(ctx, whole), first.Forget(ctx, sqltest.Above), first.Close()))
+	sqltest.Check(t, errors.Join(work.Call(ctx, worked), work.Prepare(ctx, worked), first.Prepare(ctx, whole), first.Prepare(ctx, long), first.Forget(ctx, sqltest.Above), first.Close()))
 	var maintenance []<-chan error
 	for _, table := range []string{"keelwright_fence", "keelwright_work"} {
 		maintenance = append(maintenance, sqltest.Go(func() error { _, err := db.Exec(`OPTIMIZE TABLE ` + table); return err }))
 		sqltest.Eventually(t, "the maintenance has its table", func() bool {
-			_, err := db.Exec(`SET STATEMENT lock_wait_timeout = 0 FOR SELECT 1 FROM ` + table + ` LIMIT 0`)
-			return err != nil && db.Number(`SELECT COUNT(*) FROM information_schema.processlist
-				WHERE db = DATABASE() AND info = 'OPTIMIZE TABLE `+table+`' AND time_ms > 300`) > 0
+			return db.Number(dialect.Maintainer(table)) > 0 && atOnce(db, `SELECT 1 FROM `+table+` LIMIT 0`) != nil
 		})
 	}
 	db.Do(`OPTIMIZE TABLE keelwright_copy`) // which waits for nobody
-	for _, req := range []keelwright.Request{whole, worked} {
+	for _, req := range []keelwright.Request{whole, worked, long} {
 		if record, err := successor.Recover(ctx, req.Part, keelwright.Register{}); err != nil || record.State != keelwright.PartHeld || string(record.Roster) != string(req.Roster) {
 			t.Errorf("Recover = %+v, %v", record, err)
 		}
 	}
 	var commits []<-chan error
-	for _, req := range []keelwright.Request{whole, worked} { // neither can be confirmed until both have let the maintenance go on
+	for _, req := range []keelwright.Request{whole, worked, long} { // none can be confirmed until all have let the maintenance go on
 		commits = append(commits, sqltest.Go(func() (err error) {
 			sqltest.Took(30*time.Second, func() bool { err = successor.Commit(ctx, req.Part); return err == nil })
 			return err
 		}))
 	}
-	sqltest.Check(t, errors.Join(<-commits[0], <-commits[1], <-maintenance[0], <-maintenance[1], successor.Forget(ctx, sqltest.Above)))
-	if db.WantTotal(2); db.Number(`SELECT COUNT(*) FROM keelwright_copy`) > 0 {
+	sqltest.Check(t, errors.Join(<-commits[0], <-commits[1], <-commits[2], <-maintenance[0], <-maintenance[1], successor.Forget(ctx, sqltest.Above)))
+	if db.WantTotal(3); db.Number(`SELECT COUNT(*) FROM keelwright_copy`) > 0 {
 		t.Error("the copies were not pruned")
 	}
 }

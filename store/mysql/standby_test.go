@@ -23,7 +23,7 @@ func TestAStandbyAppliesPartsThatChangeATableWithNoPrimaryKey(t *testing.T) {
 			standby := pair.Promoted(db)
 			sqltest.Eventually(t, "the standby has the database", func() bool { return standby.Ping() == nil })
 			// It would otherwise take over eight minutes to give up.
-			standby.Do(`SET GLOBAL innodb_lock_wait_timeout = 1, GLOBAL slave_transaction_retries = 1`, `STOP SLAVE SQL_THREAD`, `START SLAVE SQL_THREAD`)
+			standby.Do(say(`SET GLOBAL innodb_lock_wait_timeout = 1, GLOBAL slave_transaction_retries = 1`), say(`STOP SLAVE SQL_THREAD`), say(`START SLAVE SQL_THREAD`))
 			store, err := mysql.Open(ctx, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
 				_, err := tx.ExecContext(ctx, `UPDATE accounts SET credit = credit - 1 WHERE name = ?`, string(req.Payload))
 				return err
@@ -52,7 +52,7 @@ func TestAStandbyAppliesPartsThatChangeNeighboursInAUniqueIndex(t *testing.T) {
 	db.Do(`CREATE TABLE berths (id INT PRIMARY KEY, day INT UNIQUE)`, `INSERT INTO berths VALUES (1, 10), (2, 20), (3, 30)`)
 	standby := pair.Promoted(db)
 	sqltest.Eventually(t, "the standby has the database", func() bool { return standby.Ping() == nil })
-	standby.Do(`SET GLOBAL innodb_lock_wait_timeout = 1, GLOBAL slave_transaction_retries = 3`, `STOP SLAVE SQL_THREAD`, `START SLAVE SQL_THREAD`)
+	standby.Do(say(`SET GLOBAL innodb_lock_wait_timeout = 1, GLOBAL slave_transaction_retries = 3`), say(`STOP SLAVE SQL_THREAD`), say(`START SLAVE SQL_THREAD`))
 	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) (err error) {
 		for statement := range strings.SplitSeq(string(req.Payload), ";") {
 			if _, err = tx.ExecContext(ctx, statement); err != nil {
@@ -69,7 +69,7 @@ func TestAStandbyAppliesPartsThatChangeNeighboursInAUniqueIndex(t *testing.T) {
 		var n int
 		return standby.QueryRow(`SELECT COUNT(*) FROM berths`).Scan(&n) == nil && n == 2
 	})
-	standby.Do(`SET GLOBAL innodb_max_purge_lag_wait = 0`) // waits for the purge
+	standby.Do(either(`SET GLOBAL innodb_max_purge_lag_wait = 0`, `DO SLEEP(2)`)) // waits for the purge
 
 	a := sqltest.Request(1, `DELETE FROM berths WHERE id = 3`)
 	b := sqltest.Request(2, `DELETE FROM berths WHERE id = 1; INSERT INTO berths VALUES (4, 10)`)

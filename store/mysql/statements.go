@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
@@ -15,22 +16,6 @@ import (
 func exec(ctx context.Context, conn *sql.Conn, statement string) error {
 	_, err := conn.ExecContext(ctx, statement)
 	return err
-}
-
-// together runs statements in order until one fails, and scans the last one's row into any columns. They share
-// a round trip, as a compound statement in which each still has a snapshot of its own. The driver's multiStatements
-// would do the same, but would also let SQL that is injected into a handler's query run further statements.
-func together(ctx context.Context, conn *sql.Conn, prefix string, statements []string, columns ...any) error {
-	compound := prefix + "BEGIN NOT ATOMIC " + strings.Join(statements, "; ") + "; END"
-	if len(columns) == 0 {
-		return exec(ctx, conn, compound)
-	}
-	return conn.QueryRowContext(ctx, compound).Scan(columns...)
-}
-
-// refuseIf is a statement for together, which fails on a condition. The reason has no quotes.
-func refuseIf(condition, reason string) string {
-	return `IF ` + condition + ` THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = '` + reason + `'; END IF`
 }
 
 // quoteName joins the parts of a name by dots.
@@ -94,4 +79,12 @@ func hasWarning(ctx context.Context, conn *sql.Conn, number int) (found bool, _ 
 	var code int
 	err := read(ctx, conn, clean, `SHOW WARNINGS`, []any{&level, &code, &message}, func() { found = found || code == number })
 	return found, err
+}
+
+// awaitLock takes a user lock, or gives up on it without an error.
+func (s *Store) awaitLock(ctx context.Context, conn *sql.Conn, name string, limit time.Duration) error {
+	if err := exec(ctx, conn, s.flavor.awaitLock(name, limit)); number(err) != queryTimeout {
+		return err
+	}
+	return nil
 }

@@ -21,6 +21,8 @@ var ErrNotUndone = errors.New("mysql: the handler wrote to a table that has no t
 // notTheServers follows a column of databases' names, and leaves out the server's own.
 const notTheServers = ` NOT IN ('information_schema', 'mysql', 'performance_schema', 'sys')`
 
+const allowsOtherEngines = "the server lets a migration make a table that no abort can undo a write to"
+
 // mostFixes bounds the tables that an error lists.
 const mostFixes = 50
 
@@ -63,19 +65,15 @@ const (
 	isVersionedByID = "is versioned by transaction id, and the server does not record that of an XA transaction: version it by TIMESTAMP(6)"
 )
 
-// findFragile finds those tables. Its first query for each kind saves opening every table of a server that has none.
-func (r *surveyor) findFragile() {
+const fullTextTables = `SELECT table_schema, table_name FROM information_schema.statistics WHERE index_type = 'FULLTEXT'`
+
+// findFragile notes the tables that a query finds.
+func (r *surveyor) findFragile(query, fault string) {
 	var database, table string
-	find := func(query, fault string) {
-		r.read(query+` AND table_schema`+notTheServers, []any{&database, &table}, func() { r.fragile[quoteName(database, table)] = fault })
-	}
-	const fullTextFlag = 32
-	if r.succeeds(fmt.Sprint(`SELECT 1 FROM information_schema.innodb_sys_indexes WHERE type & `, fullTextFlag, ` LIMIT 1`)) {
-		find(`SELECT table_schema, table_name FROM information_schema.statistics WHERE index_type = 'FULLTEXT'`, hasFullText)
-	}
-	if r.succeeds(`SELECT 1 FROM information_schema.tables WHERE table_schema` + notTheServers + ` AND table_type = 'SYSTEM VERSIONED' LIMIT 1`) {
-		find(`SELECT table_schema, table_name FROM information_schema.columns WHERE generation_expression = 'ROW START' AND data_type = 'bigint'`, isVersionedByID)
-	}
+	r.read(query+` AND table_schema`+notTheServers, []any{&database, &table}, func() { r.fragile[quoteName(database, table)] = fault })
+}
+
+func (r *surveyor) checkLocksShow() {
 	if len(r.fragile) > 0 && !r.succeeds(`SELECT 1 `+fromOwnLocks+` LIMIT 1`) {
 		r.problems = append(r.problems, errLocksHidden(slices.Min(slices.Collect(maps.Keys(r.fragile))),
 			r.grant("SELECT ON performance_schema.metadata_locks"), r.grant("SELECT ON performance_schema.threads")))
@@ -93,21 +91,22 @@ func errLocksHidden(fragile string, grants ...string) error {
 }
 
 // checkWritten comes before the vote, and refuses a transaction that has locked a fragile table for writing.
-func (s *survey) checkWritten(ctx context.Context, conn *sql.Conn) error {
+func (t *transaction) checkWritten(ctx context.Context) error {
+	s := t.survey
 	if len(s.fragile) == 0 {
 		return nil
 	}
 	var database, table string
 	var refusal error
 	var seesOwn bool // the list can be turned off while the server runs
-	err := read(ctx, conn, clean, `SET STATEMENT `+unlimited+` FOR SELECT CAST(object_schema AS BINARY), CAST(object_name AS BINARY) `+fromOwnLocks+
-		` AND lock_type = 'SHARED_WRITE'`, []any{&database, &table}, func() {
+	err := t.run(ctx, step{text: `SELECT CAST(object_schema AS BINARY), CAST(object_name AS BINARY) ` + fromOwnLocks +
+		` AND lock_type = 'SHARED_WRITE'`, columns: []any{&database, &table}, each: func() {
 		seesOwn = seesOwn || table == "keelwright_fence"
 		if fault := s.fragile[quoteName(database, table)]; fault != "" {
 			refusal = fmt.Errorf("mysql: nothing was kept, because the transaction may have written to %s, itself or by a cascade. That table %s",
 				quoteName(database, table), fault)
 		}
-	})
+	}})
 	if err == nil && !seesOwn {
 		err = fmt.Errorf("mysql: %w", errLocksHidden(slices.Min(slices.Collect(maps.Keys(s.fragile)))))
 	}

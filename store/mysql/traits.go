@@ -13,7 +13,7 @@ import (
 // traits are what some SQL may do that the server will not tell of. They come from its words alone, in any order and also in
 // strings and comments, and from the traits of whatever stored code it names. So nothing is parsed, and a mistake can only add a
 // trait. That costs a longer wait or a refusal.
-type traits uint16
+type traits uint32
 
 const (
 	swallows     traits = 1 << iota // go on after a lock time-out, as if it had been the row's fault
@@ -24,12 +24,13 @@ const (
 	usesSession                     // read a user variable, a temporary table or a PREPARE
 	fillsSession                    // change one of those
 	asksForLast                     // ask for a result of the statement before
+	runsCode                        // be stored code, and so have statements of its own
 
 	// unknown is for code that is built as it runs, or that the store's user may not see.
-	unknown = swallows | sharesLocks | writes | usesSession | fillsSession | asksForLast
+	unknown = swallows | sharesLocks | writes | usesSession | fillsSession | asksForLast | runsCode
 
 	// onWrite shifts traits to where they count only for SQL that writes. Those are a trigger's.
-	onWrite = 8
+	onWrite = 16
 	always  = 1<<onWrite - 1
 )
 
@@ -48,6 +49,9 @@ var signs = map[traits]string{
 
 // assigns matches wherever a user variable may get a value, even behind a comment.
 var assigns = regexp.MustCompile(`(?is)@\s*[\pL\pN_$.]*\s*[-:=/#?'"\x60]|\b(into\b[^;(]*|call\b[^;]*)@`)
+
+// forShare matches MySQL's FOR SHARE, also with a comment between its words. Both are too common to be a sign.
+var forShare = regexp.MustCompile(`(?i)for\s*(share|[-/#*])`)
 
 // words is a set of them, in lower case. It has "", each word that comes before a dot also with that dot, and "@" if there is one.
 type words map[string]bool
@@ -118,6 +122,9 @@ func ownTraits(sql string, w words) (found traits) {
 				found |= trait
 			}
 		}
+	}
+	if w["share"] && forShare.MatchString(sql) {
+		found |= sharesLocks
 	}
 	if w["@"] && assigns.MatchString(sql) {
 		found |= fillsSession
@@ -194,9 +201,10 @@ func (r *surveyor) readCode() {
 		r.code.objects[o.name[0]] = append(r.code.objects[o.name[0]], o)
 		return o
 	}
+	add(&object{"sys", split("sys"), runsCode}) // for all of the server's own
 	var kind, database, name, text string
 	for _, query := range []string{
-		`SELECT 'routine', db, name, COALESCE(body_utf8, '') FROM mysql.proc WHERE db <> 'sys'`,
+		r.flavor.routines,
 		`SELECT 'view', table_schema, table_name, view_definition FROM information_schema.views WHERE table_schema` + notTheServers,
 		`SELECT 'trigger', event_object_schema, event_object_table, COALESCE(action_statement, '') FROM information_schema.triggers
 			WHERE event_object_schema` + notTheServers,
@@ -204,7 +212,7 @@ func (r *surveyor) readCode() {
 		r.read(query, []any{&kind, &database, &name, &text}, func() {
 			s := source{add(&object{database: database, name: split(name)}), wordsOf(text), unknown, kind}
 			if text != "" {
-				s.own = ownTraits(text, s.words)
+				s.own = ownTraits(text, s.words) | runsCode
 			}
 			sources = append(sources, s)
 		})

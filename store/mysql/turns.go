@@ -2,7 +2,6 @@ package mysql
 
 import (
 	"context"
-	"fmt"
 	"hash/fnv"
 	"sync"
 	"time"
@@ -90,5 +89,5 @@ func (w *work) awaitTurn(statement string) error {
 	}
 	ctx, cancel := w.store.watch.Bound(context.Background())
 	defer cancel()
-	return exec(ctx, w.conn, fmt.Sprintf(`DO GET_LOCK(%s, %f)`, w.store.turnLock(), turnWait.Seconds()))
+	return w.store.awaitLock(ctx, w.conn, w.store.turnLock(), turnWait)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -22,9 +21,14 @@ var errMayBeCut = errors.New("mysql: a statement that waited for a row ended too
 const timeoutsSoFar = `(SELECT variable_value + 0 FROM information_schema.session_status WHERE variable_name = 'MAX_STATEMENT_TIME_EXCEEDED')`
 
 // attemptThenWait makes an attempt that waits for no lock, and after a conflict one that waits briefly.
-// The server counts a lock wait in whole seconds. Only its limit on a whole statement is finer, and that
+// MariaDB counts a lock wait in whole seconds. Only its limit on a whole statement is finer, and that
 // must not end a statement that is merely slow, so it is for a part that would otherwise vote no anyway.
 func (s *Store) attemptThenWait(ctx context.Context, req keelwright.Request) error {
+	if !s.flavor.hasCompounds { // and so only a statement that waits is ended
+		wait, end := s.waits.Begin(req.Priority)
+		defer end()
+		return s.attempt(ctx, req, max(wait, s.serverWait))
+	}
 	err := s.attempt(ctx, req, 0)
 	if number(err) != lockWaitTimeout || s.waits.Longest == 0 || ctx.Err() != nil {
 		return err
@@ -39,12 +43,12 @@ func (s *Store) attemptThenWait(ctx context.Context, req keelwright.Request) err
 
 // waiting calls a handler, and fails if one of its statements may have been cut short.
 func (t *transaction) waiting(ctx context.Context, handler func() error) error {
-	if t.wait == 0 {
+	if t.wait == 0 || !t.store.flavor.hasCompounds {
 		return handler()
 	}
 	var before, after int64
 	count := func(into *int64) error {
-		return t.conn.QueryRowContext(ctx, t.store.own()+`SELECT `+timeoutsSoFar).Scan(into)
+		return t.conn.QueryRowContext(ctx, t.store.own+`SELECT `+timeoutsSoFar).Scan(into)
 	}
 	if err := count(&before); err != nil {
 		return err
@@ -70,12 +74,20 @@ var singleVerbs = []string{"select", "with", "insert", "replace", "update", "del
 func (t *transaction) limited(query string, found traits) string {
 	verb := verbOf(query)
 	switch {
-	case found&swallows != 0, verb != "call" && !slices.Contains(singleVerbs, verb):
+	case !t.store.flavor.hasCompounds, found&swallows != 0, verb != "call" && !slices.Contains(singleVerbs, verb):
 		return query
 	case t.wait > 0:
 		return briefly(t.wait) + query
 	}
-	return fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = %.0f FOR %s", t.store.serverWait.Seconds(), query)
+	return t.store.flavor.waitingFor(t.store.serverWait) + query
+}
+
+// waitingFor goes before a statement, and limits its waits to some whole seconds. For MySQL, see [session.limitWaits].
+func (f *flavor) waitingFor(limit time.Duration) string {
+	if !f.hasCompounds {
+		return ""
+	}
+	return fmt.Sprintf("SET STATEMENT innodb_lock_wait_timeout = %d FOR ", limit/time.Second)
 }
 
 func briefly(wait time.Duration) string {
@@ -91,8 +103,8 @@ var storesLimit = regexp.MustCompile(`^SET STATEMENT innodb_lock_wait_timeout = 
 func (t *transaction) send(query string, found traits, mayRepeat bool, send func(query string) error) error {
 	err, wait := send(t.limited(query, found)), t.store.workWait
 	// A second attempt would count on from the first one's user variables, or take the id of a row that is gone for that of the statement before.
-	if number(err) != lockWaitTimeout || !mayRepeat || wait == 0 || found&(swallows|fillsSession|asksForLast) != 0 ||
-		!slices.Contains(singleVerbs, verbOf(query)) || strings.Contains(strings.TrimRight(query, "; \t\r\n"), ";") {
+	if number(err) != lockWaitTimeout || !mayRepeat || !t.store.flavor.hasCompounds || wait == 0 || found&(swallows|fillsSession|asksForLast) != 0 ||
+		!slices.Contains(singleVerbs, verbOf(query)) || !isSingle(query) {
 		return err
 	}
 	began := time.Now()

@@ -58,7 +58,7 @@ func serve(t *testing.T, cluster *keelwrighttest.Cluster, dsn string) *sql.DB {
 func TestWorkThatIsBeingUndoneIsNotListedAsAnotherPart(t *testing.T) {
 	ctx, db, req := t.Context(), dialect.Database(t), sqltest.Request(1, "k")
 	owner, other := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
-		_, err := tx.ExecContext(ctx, `INSERT INTO counts SELECT seq, 1 FROM seq_1_to_20000`)
+		_, err := tx.ExecContext(ctx, `INSERT INTO counts SELECT seq, 1 FROM `+sequence(20000))
 		return err
 	}), db.Store()
 	work, err := owner.Begin(ctx, req.Service, keelwright.WorkInfo{})
@@ -78,6 +78,7 @@ func TestWorkThatIsBeingUndoneIsNotListedAsAnotherPart(t *testing.T) {
 }
 
 func TestLastvalNeverGivesAnotherConnectionsID(t *testing.T) {
+	onlyMariaDB(t, "sequences")
 	outside, cluster := dialect.Database(t), keelwrighttest.New(t)
 	outside.Do(`CREATE SEQUENCE numbers`, `CREATE TABLE orders (id INT DEFAULT NEXTVAL(numbers))`)
 	db := serve(t, cluster, outside.DSN)

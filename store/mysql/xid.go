@@ -6,65 +6,99 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
-
-	"github.com/go-sql-driver/mysql"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// Server error numbers.
-const (
-	recordChanged    = 1020
-	duplicateKey     = 1062
-	tableDenied      = 1142
-	columnDenied     = 1143
-	engineError      = 1180
-	unknownVariable  = 1193
-	lockWaitTimeout  = 1205
-	deadlock         = 1213
-	accessDenied     = 1227
-	unknownXID       = 1397 // XAER_NOTA
-	wrongXAState     = 1399 // XAER_RMFAIL
-	duplicateXID     = 1440 // XAER_DUPID
-	autoIncrement    = 1467
-	statementTimeout = 1969
-	lockNowait       = 3572
-)
-
-func number(err error) uint16 {
-	switch e, ok := errors.AsType[*mysql.MySQLError](err); {
-	case !ok:
-		return 0
-	case e.Number == autoIncrement: // is how the server reports a time-out on the lock of a table's counter
-		return lockWaitTimeout
-	default:
-		return e.Number
-	}
-}
-
-func isDenied(err error) bool {
-	n := number(err)
-	return n == accessDenied || n == tableDenied || n == columnDenied
-}
-
 // The formats of our XA transactions' names.
 const (
 	formatID     = 0x4b45454c // "KEEL", for a part
 	workFormatID = 0x4b454557 // "KEEW", for work
+	fullFormatID = 0x4b454552 // "KEER", for a part and its roster
 )
 
-// xid is a part's name in XA statements, which take no parameters. Its global part is the scope and
-// the id's bytes, which in hexadecimal would not fit, and its branch is the service.
+// xidHalf is the most bytes in each of a name's two strings.
+const xidHalf = 64
+
+// When MySQL recovers from a crash, it looks each prepared transaction up in a tree, and rolls back those that it does not find. The tree's
+// order is wrong: one name is less than another if its format is, or if the rest of it is. So where formats differ, about half are lost, and
+// another program's format is enough for that. Only a name that is greatest in both ways is always found. So in MySQL each of ours has
+// the greatest format and lengths, and begins with one of the greatest bytes, which stands for its format.
+const greatestFormatID = math.MaxInt32
+
+var formatsByByte = []int{formatID, workFormatID, fullFormatID} // from 0xff down
+
+// name returns the operand of XA statements, which take no parameters. Only in a full name may the data end with a zero.
+func (s *Store) name(format int, global, branch string) string {
+	if s.flavor.misordersNames {
+		var data [2 * xidHalf]byte
+		data[0] = byte(math.MaxUint8 - slices.Index(formatsByByte, format))
+		copy(data[1:], global+branch)
+		format, global, branch = greatestFormatID, string(data[:xidHalf]), string(data[xidHalf:])
+	}
+	return spell(format, global, branch)
+}
+
+func spell(format int, global, branch string) string {
+	return fmt.Sprintf("X'%x', X'%x', %d", global, branch, format)
+}
+
+// unwrap returns the format and the two strings, as one, that name was given. A full name keeps its padding.
+func unwrap(format int, data string) (int, string) {
+	if format != greatestFormatID || len(data) != 2*xidHalf || math.MaxUint8-int(data[0]) >= len(formatsByByte) {
+		return format, data
+	}
+	if format = formatsByByte[math.MaxUint8-data[0]]; format == fullFormatID {
+		return format, data[1:]
+	}
+	return format, strings.TrimRight(data[1:], "\x00")
+}
+
+// xid is a part's name. Its global part is the scope and the id's bytes, which in hexadecimal would not fit, and its branch is the service.
 func (s *Store) xid(part keelwright.Part) string {
-	return fmt.Sprintf("X'%x%x', X'%x', %d", s.scope, part.Tx[:], part.Service, formatID)
+	return s.name(formatID, s.scope+string(part.Tx[:]), part.Service)
+}
+
+// fullXID is a name that has the roster too, so that the part needs no copy. It is "" if that does not fit.
+//
+//	scope(4) id(36) length of the roster(1) start and end of the service(2) roster service
+//
+// The service is left out if the roster has it, as each of Keelwright's does.
+func (s *Store) fullXID(part keelwright.Part, roster []byte) string {
+	text := string(roster)
+	if !strings.Contains(text, part.Service) {
+		text += part.Service
+	}
+	start := strings.Index(text, part.Service)
+	name := s.shortScope + string(part.Tx[:]) + string([]byte{byte(len(roster)), byte(start), byte(start + len(part.Service))}) + text
+	if len(name) >= 2*xidHalf {
+		return ""
+	}
+	cut := min(len(name), xidHalf)
+	return s.name(fullFormatID, name[:cut], name[cut:])
+}
+
+// parseFullXID takes such a name without its scope.
+func parseFullXID(name string) (part keelwright.Part, roster []byte, ok bool) {
+	if name = name[copy(part.Tx[:], name):]; len(name) < 3 {
+		return part, nil, false
+	}
+	length, start, end, text := int(name[0]), int(name[1]), int(name[2]), name[3:]
+	if max(length, end) > len(text) || start > end {
+		return part, nil, false
+	}
+	part.Service = text[start:end]
+	return part, []byte(text[:length]), true
 }
 
 // workXID names work, which has to begin before its transaction has an id. The server cannot rename it,
 // so Prepare adds a row to keelwright_work that says which part it has become. The global part is the
 // scope and a random string that is never used again.
-func workXID(global string) string { return fmt.Sprintf("X'%x', X'', %d", global, workFormatID) }
+func (s *Store) workXID(global string) string { return s.name(workFormatID, global, "") }
 
 // attachLock is the quoted name of a user lock, which a connection has for as long as the part is
 // attached to it. Nothing else tells other connections that.
@@ -78,33 +112,50 @@ func (s *Store) busyLock(session string) string {
 	return fmt.Sprintf("CONCAT('keelwright:%s:busy:', %s)", s.scope, session)
 }
 
-// listed returns the store's prepared transactions, attached or not, with the name of each.
-func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright.Part]string, err error) {
+// A listing is what the server's list of prepared transactions says of one.
+type listing struct {
+	xid    string
+	roster []byte // nil unless the name has it
+}
+
+// listed returns the store's prepared transactions, attached or not.
+func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright.Part]listing, err error) {
 	var format, globalBytes, branchBytes int
 	var data string
 	var works []string
 	var malformed error
-	xids = map[keelwright.Part]string{}
+	workXIDs := map[string]string{}
+	xids = map[keelwright.Part]listing{}
 	err = read(ctx, conn, clean, "XA RECOVER", []any{&format, &globalBytes, &branchBytes, &data}, func() {
-		text, ours := strings.CutPrefix(data[:globalBytes], s.scope)
-		if ours && format == workFormatID {
-			works = append(works, fmt.Sprintf("X'%x'", data))
-		} else if ours && format == formatID {
-			if len(text) != len(keelwright.ID{}) {
-				malformed = fmt.Errorf("mysql: the XA transaction %q has the store's format, but no transaction id", data)
+		xid := spell(format, data[:globalBytes], data[globalBytes:])
+		format, data := unwrap(format, data)
+		text, ours := strings.CutPrefix(data, s.scope)
+		switch {
+		case ours && format == workFormatID:
+			works, workXIDs[data] = append(works, fmt.Sprintf("X'%x'", data)), xid
+			return
+		case ours && format == formatID:
+			if len(text) > len(keelwright.ID{}) {
+				xids[sqlstore.Part([]byte(text))] = listing{xid: xid}
 				return
 			}
-			part := keelwright.Part{Tx: keelwright.ID([]byte(text)), Service: data[globalBytes:]}
-			xids[part] = s.xid(part)
+		case strings.HasPrefix(data, s.shortScope) && format == fullFormatID:
+			if part, roster, ok := parseFullXID(data[len(s.shortScope):]); ok {
+				xids[part] = listing{xid, roster}
+				return
+			}
+		default:
+			return
 		}
+		malformed = fmt.Errorf("mysql: the XA transaction %q has the store's format, but no transaction id", data)
 	})
 	if err = errors.Join(err, malformed); err != nil || len(works) == 0 {
 		return xids, err
 	}
 	// Work whose row has gone has been finished since it was listed. A row that names no part again is being rolled back.
 	var key []byte
-	err = readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
-		xids[sqlstore.Part(key)] = workXID(data)
+	err = s.readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
+		xids[sqlstore.Part(key)] = listing{xid: workXIDs[data]}
 	})
 	return xids, err
 }

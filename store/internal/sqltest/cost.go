@@ -61,21 +61,23 @@ func (db *Database) flushesNow() int64 {
 	return db.flushes()
 }
 
-// traffic adds MariaDB's count of statements, less the ones that read it.
+// traffic adds MariaDB's or MySQL's count of statements, less the ones that read it.
 func (db *Database) traffic(proxy *localdb.Proxy) localdb.Traffic {
 	if db.dialect.Kind == localdb.Postgres {
 		return proxy.Traffic()
 	}
-	const questions = `SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Questions'`
 	traffic := proxy.Traffic()
-	traffic.Statements = int(db.Number(questions)) - 2*db.readings // each also ends its connection
+	traffic.Statements = int(db.Status("Questions")) - 2*db.readings // each also ends its connection
 	db.readings++
 	return traffic
 }
 
 func (db *Database) flushes() int64 {
-	if db.dialect.Kind != localdb.Postgres { // it needs a binary log, since InnoDB counts no flushes of a log that is in memory
-		return db.Number(`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Binlog_group_commits'`)
+	if db.dialect.Kind == localdb.MySQL { // the syncs of its binary log, each of which follows one of InnoDB's
+		return db.Number(`SELECT count_misc FROM performance_schema.file_summary_by_event_name WHERE event_name = 'wait/io/file/sql/binlog'`)
+	}
+	if db.dialect.Kind == localdb.MariaDB { // it needs a binary log, since InnoDB counts no flushes of a log that is in memory
+		return db.Status("Binlog_group_commits")
 	}
 	Eventually(db.t, "the store's sessions have ended", func() bool {
 		return db.Number(`SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'`) == 1

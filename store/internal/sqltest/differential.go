@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
@@ -46,6 +48,11 @@ var (
 		`SET sql_mode = ''`, `SET foreign_key_checks = # > 4`, `SET unique_checks = # > 4`, `SET sql_select_limit = #`,
 		`SELECT LAST_INSERT_ID(#)`, `BEGIN NOT ATOMIC DELETE FROM children; INSERT INTO counts VALUES ('#', 1); END`,
 	}
+	// These take the place of the lines that MySQL would not understand.
+	mySQLLines = map[string]string{
+		`DELETE FROM children WHERE k = '#' RETURNING n`:                                 `DELETE FROM children WHERE k = '#'`,
+		`BEGIN NOT ATOMIC DELETE FROM children; INSERT INTO counts VALUES ('#', 1); END`: `SELECT n FROM counts WHERE k <= '#' ORDER BY k FOR SHARE`,
+	}
 	// Most of these end the try, so they are drawn less often.
 	rareLines = []string{
 		`BEGIN`, `COMMIT`, `ROLLBACK`, `RESET ALL`, `SET autocommit = 0`, `SET app.n = #`, `SET SESSION TRANSACTION READ ONLY`, `SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY`,
@@ -72,6 +79,9 @@ func (d *Dialect) program(seed int) (lines []string) {
 			line, open = []string{commitTx, commitTx, rollbackTx}[n%3], false
 		case n < 25:
 			line, open = []string{beginTx, beginTx, beginTx, beginReadOnly}[n%4], true
+		}
+		if d.Kind == localdb.MySQL {
+			line = cmp.Or(mySQLLines[line], line)
 		}
 		for strings.Contains(line, "#") {
 			line = strings.Replace(line, "#", fmt.Sprint(random.IntN(10)), 1)

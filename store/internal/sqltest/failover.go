@@ -146,6 +146,7 @@ func (d *Dialect) NothingIsReportedBeforeTheStandbyHasIt(t *testing.T) {
 	for _, s := range steps {
 		db := pair.Database(t)
 		databases = append(databases, db)
+		db.Do(d.Among(`SELECT 1`, `DO 0`, `SET GLOBAL rpl_semi_sync_source_wait_point = AFTER_COMMIT`)) // or MySQL would show nothing
 		calls := append([]call{s.step}, s.reports...)
 		var replicas []Store
 		for range calls {

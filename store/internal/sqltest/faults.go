@@ -51,7 +51,7 @@ func (d *Dialect) APartIsFinishedSoonAfterAFailoverFromASilentServer(t *testing.
 // replica is running, and reviews the store. A machine that loses power does not even close its connections.
 func (d *Dialect) TheLocksOfADeadReplicaAreFreedThoughItsStatementRunsOn(t *testing.T) {
 	// MariaDB's SLEEP() would notice by itself that its client has gone.
-	slow := d.Either(`SELECT pg_sleep(60)`, `SELECT SUM(a.seq ^ b.seq) FROM seq_1_to_1000000 a, seq_1_to_1000000 b`)
+	slow := d.Among(`SELECT pg_sleep(60)`, `SELECT SUM(a.seq ^ b.seq) FROM seq_1_to_1000000 a, seq_1_to_1000000 b`, `SELECT BENCHMARK(1e12, RAND())`)
 	running := d.Either(`SELECT COUNT(*) FROM pg_stat_activity WHERE state = 'active' AND query`, `SELECT COUNT(*) FROM information_schema.processlist WHERE SUBSTRING_INDEX(info, ' FOR ', -1)`) + ` = '` + slow + `'`
 	for name, die := range map[string]func(*localdb.Proxy){"killed": (*localdb.Proxy).HangUp, "without power": (*localdb.Proxy).Silence} {
 		t.Run(name, func(t *testing.T) {
@@ -192,7 +192,7 @@ func (db *Database) maintain(table string, isWork bool) (cancel func()) {
 		return err
 	})
 	waiter := d.Either(`SELECT COALESCE(MAX(pid), 0) FROM pg_stat_activity WHERE query LIKE 'VACUUM FULL%' AND wait_event_type = 'Lock'`,
-		`SELECT COALESCE(MAX(id), 0) FROM information_schema.processlist WHERE info LIKE 'OPTIMIZE%' AND time_ms > 300`)
+		d.Maintainer(table))
 	Eventually(t, "the maintenance waits", func() bool { return db.Number(waiter) > 0 })
 	return func() {
 		_, _ = db.Exec(fmt.Sprintf(d.Either(`SELECT pg_cancel_backend(%d)`, `KILL %d`), db.Number(waiter))) // fails if it has ended

@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/store/storetest"
 )
 
@@ -66,11 +68,12 @@ func (d *Dialect) Apart(t *testing.T, settings ...string) *Dialect {
 	return d.apart(t, "", settings...)
 }
 
-// OfVersion is Apart, with a major version of PostgreSQL that scripts/test installs.
+// OfVersion is Apart, with another version that scripts/test installs.
 func (d *Dialect) OfVersion(t *testing.T, version string) *Dialect {
-	programs := os.Getenv("KEELWRIGHT_TEST_POSTGRES_" + version)
-	if programs == "" {
-		t.Skipf("run scripts/test, or set KEELWRIGHT_TEST_POSTGRES_%s to a directory with initdb and postgres", version)
+	variable := strings.ToUpper(fmt.Sprintf("KEELWRIGHT_TEST_%s_%s", d.Kind, version))
+	programs := os.Getenv(variable)
+	if _, err := os.Stat(programs); err != nil {
+		notrun.SkipIf(t, fmt.Errorf("that version is not installed: run scripts/test, or set %s to a directory with the server's programs", variable))
 	}
 	return d.apart(t, programs)
 }
@@ -315,4 +318,24 @@ func (d *Dialect) Either(postgres, mariaDB string) string {
 		return postgres
 	}
 	return mariaDB
+}
+
+// Among is Either, for what differs between MariaDB and MySQL too.
+func (d *Dialect) Among(postgres, mariaDB, mySQL string) string {
+	if d.Kind == localdb.MySQL {
+		return mySQL
+	}
+	return d.Either(postgres, mariaDB)
+}
+
+// Status returns one of the counters of a MariaDB or MySQL server.
+func (db *Database) Status(name string) (n int64) {
+	Check(db.t, db.QueryRow(`SHOW GLOBAL STATUS LIKE '`+name+`'`).Scan(new(string), &n))
+	return n
+}
+
+// Maintainer is a query for the id of a MariaDB or MySQL session that is waiting to optimize a table, or 0.
+func (d *Dialect) Maintainer(table string) string {
+	return `SELECT COALESCE(MAX(id), 0) FROM information_schema.processlist WHERE db = DATABASE() AND info = 'OPTIMIZE TABLE ` + table + `' AND ` +
+		d.Among("", `time_ms > 300`, `state LIKE '%metadata lock'`)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
@@ -35,16 +36,23 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 			statements = append(statements, `DO $$ BEGIN `+add+` EXCEPTION WHEN `+condition+` THEN END $$`)
 		}
 	} else {
+		dsn += "&multiStatements=true"
 		outside.Do(`CREATE PROCEDURE add_quietly() `+quietly, `CREATE TRIGGER counted AFTER INSERT ON sales FOR EACH ROW CALL add_quietly()`,
 			`CREATE FUNCTION add_one() RETURNS INT BEGIN `+add+` RETURN 1; END`)
 		outside.Do(`CREATE PROCEDURE add_loudly() BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION RESIGNAL SQLSTATE '45000' SET MYSQL_ERRNO = 1644; `+add+` END`,
-			`CREATE PROCEDURE add_by_name() BEGIN DECLARE busy CONDITION FOR 1205; DECLARE CONTINUE HANDLER FOR busy BEGIN END; `+add+` END`,
-			`CREATE PROCEDURE add_built() EXECUTE IMMEDIATE REVERSE(')(ylteiuq_dda LLAC')`,
+			`CREATE PROCEDURE add_by_name() BEGIN DECLARE busy CONDITION FOR 1205; DECLARE CONTINUE HANDLER FOR busy BEGIN END; `+add+` END`)
+		statements = append(statements, `DO add_one()`, `CALL add_by_name()`)
+	}
+	if d.Kind == localdb.MySQL {
+		outside.Do(`CREATE PROCEDURE add_regardless() BEGIN DECLARE CONTINUE HANDLER FOR 1317 BEGIN END; ` + add + ` DO 0; END`) // of an interruption
+		statements = append(statements, `CALL add_regardless()`, `UPDATE IGNORE counts SET n = n + 1`)
+	}
+	if d.Kind == localdb.MariaDB {
+		outside.Do(`CREATE PROCEDURE add_built() EXECUTE IMMEDIATE REVERSE(')(ylteiuq_dda LLAC')`,
 			`SET STATEMENT sql_mode = ORACLE FOR EXECUTE IMMEDIATE "CREATE PROCEDURE add_as_oracle AS BEGIN `+add+` EXCEPTION WHEN OTHERS THEN NULL; END"`)
-		dsn += "&multiStatements=true"
-		statements = append(statements, `DO add_one()`, `BEGIN NOT ATOMIC DO 0; CALL add_quietly(); END`, `BEGIN NOT ATOMIC DO 0; END; CALL add_quietly()`,
+		statements = append(statements, `BEGIN NOT ATOMIC DO 0; CALL add_quietly(); END`, `BEGIN NOT ATOMIC DO 0; END; CALL add_quietly()`,
 			`SET STATEMENT max_statement_time = 30 FOR CALL add_quietly()`, `SET STATEMENT max_statement_time = 30 FOR DO add_one()`,
-			`BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1644 BEGIN END; CALL add_loudly(); END`, `CALL add_by_name()`, `CALL add_built()`, `CALL add_as_oracle()`,
+			`BEGIN NOT ATOMIC DECLARE CONTINUE HANDLER FOR 1644 BEGIN END; CALL add_loudly(); END`, `CALL add_built()`, `CALL add_as_oracle()`,
 			`/*M! SET STATEMENT innodb_lock_wait_timeout = 30 FOR */ CALL add_quietly()`, `IF TRUE THEN DO CASE WHEN TRUE THEN 0 END; BEGIN END; CALL add_quietly(); END IF; DO 0`)
 		statements = append(statements, `IF TRUE THEN DO CASE WHEN TRUE THEN IF(1, 2, 3) END; END IF; CALL add_quietly()`,
 			`IF TRUE THEN DO IF(1, 2, 3); END IF; CALL add_quietly()`, `SET STATEMENT max_statement_time = 30 /* for now */ FOR CALL add_quietly()`,
@@ -87,14 +95,15 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 			Check(t, err)
 			done := Go(func() error { return run(Request(parts, statement)) })
 			Eventually(t, "the statement has waited for 80 ms, or has ended", func() bool {
-				return len(done) > 0 || outside.Number(d.Either(
+				return len(done) > 0 || outside.Number(d.Among(
 					`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '80 ms'`,
-					`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Innodb_row_lock_current_waits'`)) > 0
+					`SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Innodb_row_lock_current_waits'`,
+					`SELECT COUNT(*) FROM information_schema.processlist WHERE info IS NOT NULL AND time > 1`)) > 0
 			})
 			Check(t, holder.Rollback())
 			err = <-done
-			isConflict := errors.Is(err, keelwright.ErrConflict) || strings.Contains(fmt.Sprint(err), "SQLSTATE 55P03") // Run gives the statement's error
-			if d.Either("", "MariaDB") == "" && isConflict && outside.Number(`SELECT n FROM counts`) == 0 {             // as a client would
+			isConflict := errors.Is(err, keelwright.ErrConflict) || strings.Contains(fmt.Sprint(err), d.Either("SQLSTATE 55P03", "Error 1205")) // Run gives the statement's error
+			if d.Kind != localdb.MariaDB && isConflict && outside.Number(`SELECT n FROM counts`) == 0 {                                         // as a client would
 				parts++
 				err = run(Request(parts, statement))
 			}

@@ -3,6 +3,8 @@ package mysql
 import (
 	"context"
 	"database/sql/driver"
+	"io"
+	"strings"
 )
 
 // A query's error may come after the rows that a handler wanted, as when a procedure selects and then writes. It then comes from
@@ -48,12 +50,47 @@ func (c *session) watchRows() (conflict func() error) {
 	}
 }
 
-func (c *session) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
-	rows, err := c.driverConn.QueryContext(ctx, query, args)
-	if err != nil {
+// isSingle reports whether a text is surely one statement.
+func isSingle(query string) bool { return !strings.Contains(strings.TrimRight(query, "; \t\r\n"), ";") }
+
+// checkSingle keeps SQL that is injected into one of the application's statements from running further ones, on a connection that has
+// multiStatements only for the store's sake. The server is the judge: it will not prepare a text that has two.
+func (c *session) checkSingle(ctx context.Context, query string) error {
+	if !c.wantsSingle || c.inBatch.Load() || isSingle(query) {
+		return nil
+	}
+	statement, err := c.driverConn.PrepareContext(ctx, query)
+	if err == nil {
+		return statement.Close()
+	} else if number(err) == cannotPrepare { // which it says only once it has parsed the whole text
+		return nil
+	}
+	return err
+}
+
+func (c *session) ExecContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Result, error) {
+	if err := c.checkSingle(ctx, query); err != nil {
 		return nil, err
 	}
-	return watchedRows{rows.(driverRows), c, query}, nil
+	end := c.watch()
+	result, err := c.driverConn.ExecContext(ctx, query, args)
+	return result, end(err)
+}
+
+func (c *session) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
+	if err := c.checkSingle(ctx, query); err != nil {
+		return nil, err
+	}
+	return c.watchQuery(query, func() (driver.Rows, error) { return c.driverConn.QueryContext(ctx, query, args) })
+}
+
+func (c *session) watchQuery(query string, send func() (driver.Rows, error)) (driver.Rows, error) {
+	end := c.watch()
+	rows, err := send()
+	if err != nil {
+		return nil, end(err)
+	}
+	return &watchedRows{rows.(driverRows), c, query, end}, nil
 }
 
 func (c *session) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
@@ -70,25 +107,36 @@ type watchedStmt struct {
 	query string
 }
 
+func (s watchedStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
+	end := s.conn.watch()
+	result, err := s.driverStmt.ExecContext(ctx, args)
+	return result, end(err)
+}
+
 func (s watchedStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
-	rows, err := s.driverStmt.QueryContext(ctx, args)
-	if err != nil {
-		return nil, err
-	}
-	return watchedRows{rows.(driverRows), s.conn, s.query}, nil
+	return s.conn.watchQuery(s.query, func() (driver.Rows, error) { return s.driverStmt.QueryContext(ctx, args) })
 }
 
 type watchedRows struct {
 	driverRows
 	conn  *session
 	query string
+	end   func(error) error // see [session.watch]
 }
 
-func (r watchedRows) Next(into []driver.Value) error { return r.note(r.driverRows.Next(into)) }
-func (r watchedRows) NextResultSet() error           { return r.note(r.driverRows.NextResultSet()) }
-func (r watchedRows) Close() error                   { return r.note(r.driverRows.Close()) }
+func (r *watchedRows) Next(into []driver.Value) error { return r.endIfFailed(r.driverRows.Next(into)) }
+func (r *watchedRows) NextResultSet() error           { return r.endIfFailed(r.driverRows.NextResultSet()) }
+func (r *watchedRows) Close() error                   { return r.note(r.driverRows.Close()) }
 
-func (r watchedRows) note(err error) error {
+func (r *watchedRows) endIfFailed(err error) error {
+	if err == nil || err == io.EOF {
+		return err
+	}
+	return r.note(err)
+}
+
+func (r *watchedRows) note(err error) error {
+	err, r.end = r.end(err), unchanged
 	if err != nil && (isConflict(err) || number(err) == statementTimeout) && !setsOwnLimit(r.query) {
 		conflict := err
 		r.conn.conflict.CompareAndSwap(nil, &conflict)

@@ -1,0 +1,82 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// A petition has what a transaction needs of another connection, between its last statement and its vote. The server takes several
+// times as long to count its migrations as to run a plain statement, and a copy costs a flush. So concurrent votes share both.
+type petition struct {
+	part   keelwright.Part
+	copy   string // a row for keelwright_copy, if it needs one
+	isWork bool   // and so has not read its floor. If its reads lock, that would be in Forget's way.
+}
+
+// A clearance answers some petitions.
+type clearance struct {
+	life    uint64            // see serverLife
+	current *survey           // nil if the latest is not
+	floors  map[string]string // by series
+}
+
+func (c clearance) isBelowFloor(part keelwright.Part) bool {
+	return string(sqlstore.Key(part)) < c.floors[string(seriesOf(part))]
+}
+
+// petition keeps those that need no copy from waiting for another's flush.
+func (s *Store) petition(ctx context.Context, p petition) (clearance, error) {
+	if p.copy == "" {
+		return s.clearing.ask(ctx, p)
+	}
+	return s.copying.ask(ctx, p)
+}
+
+func (s *Store) clear(petitions []petition) (c clearance, _ error) {
+	ctx, cancel := s.watch.Bound(context.Background())
+	defer cancel()
+	conn, err := s.aside.Conn(ctx)
+	if err != nil {
+		return c, err
+	}
+	defer conn.Close()
+	var copies []string
+	var works []keelwright.Part
+	for _, p := range petitions {
+		if p.copy != "" {
+			copies = append(copies, p.copy)
+		}
+		if p.isWork {
+			works = append(works, p.part)
+		}
+	}
+	latest := s.surveyed.Load()
+	var now reading
+	steps := now.steps(s.flavor, latest, true)
+	if works != nil {
+		var series, below string
+		c.floors = map[string]string{}
+		steps = append(steps, step{text: `SELECT series, below FROM keelwright_floor WHERE series IN ` + list(works, seriesOf),
+			columns: []any{&series, &below}, each: func() { c.floors[series] = below }})
+	}
+	if copies != nil {
+		// A copy is before its part in the log, so a server that has the part has the copy. After a switchover, a privileged
+		// user's row would reach no other server.
+		slices.Sort(copies)
+		steps = append(steps, s.flavor.refuseIf(`@@read_only`, errReadOnly), do(`INSERT IGNORE INTO keelwright_copy VALUES `+strings.Join(copies, ",")))
+	}
+	err = s.flavor.together(ctx, conn, nil, steps...)
+	if now.readOnly || errors.Is(err, errReadOnly) { // a new connection may reach the new primary
+		retire(conn)
+		return c, errReadOnly
+	}
+	if c.life = now.life; now.confirms(latest) {
+		c.current = latest
+	}
+	return c, err
+}

@@ -1,0 +1,91 @@
+package mysql
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// A flavor has all that differs between MariaDB and MySQL. Unless a field says otherwise, it is an expression in SQL.
+type flavor struct {
+	name   string
+	series string // of the versions that the tests cover
+
+	// hasCompounds is whether the server has BEGIN NOT ATOMIC and SET STATEMENT. Without the first, the store's connections
+	// need the driver's multiStatements; see [session.checkSingle]. Without the second, waits are ended from outside; see [session.watch].
+	hasCompounds   bool
+	misordersNames bool // see greatestFormatID
+	// join makes one text of some statements. The session is given if its settings are the application's.
+	join func(statements []string, in *session) string
+	// fail returns a statement that fails if a condition holds, with the error whose number is failure.
+	fail    func(condition string) step
+	failure uint16
+	// impatiently keeps a SELECT or an INSERT from waiting for maintenance, for longer than the server's least time.
+	impatiently func(statement string) string
+	// isMaintained, if there is one, says without that wait whether maintenance has any of some tables. It is a format for their list.
+	isMaintained string
+	// patiently lets the last statements before a vote wait a second for a row.
+	patiently func(statements ...string) []step
+	// awaitLock returns a query that waits for a user lock. When its time is up it may fail with queryTimeout.
+	awaitLock func(name string, limit time.Duration) string
+
+	// These are assignments for SET; see sessions.go.
+	everySession, ownSession string
+	// These statements come before and after a transaction of the application's.
+	enter, leave []step
+
+	isolation     string // the name of that variable
+	moreSettings  string // for settingsDigest
+	userVariables string // a table with the session's, as variable_name and variable_value
+	// refusedNothing is for a server that counts CREATE TEMPORARY TABLE as a statement that ends a transaction. It is a query
+	// for whether the server has a full record of the session's errors, in which it has refused none of those.
+	refusedNothing string
+	variableKind   string // a format for a user variable and its name's bytes, which gives its type in MariaDB's words
+
+	source, replica string // the words for the two ends of replication
+	unlogged        string // a crash could lose a prepared transaction, because the binary log may lack it
+	// These say that the server has a replication filter. The second is dearer, and cannot be read while a transaction is prepared.
+	filterSetting, filterTable string
+	removeFilters              string // a statement
+	countStandbys              string
+	loggedFlush                []step // see durably
+
+	engineRule string // has the setting that keeps out other engines
+	// These are of a row of information_schema.processlist; see noteRunning and endStalled.
+	queryID, lastStatement string
+	routines               string // a query for readCode
+	// require makes the part of a survey that is only this flavor's, and returns the grants that are missing.
+	require func(*surveyor) (grants []string)
+}
+
+// findFlavor uses a plain connection, since another server may not have the settings of the store's own.
+func findFlavor(ctx context.Context, plain driver.Connector) (*flavor, error) {
+	db := sql.OpenDB(plain)
+	defer db.Close()
+	var release string
+	if err := db.QueryRowContext(ctx, `SELECT VERSION() LIMIT 1`).Scan(&release); err != nil {
+		return nil, err
+	}
+	return flavorOf(release)
+}
+
+// flavorOf refuses a series that has not been tested, since each has had faults of its own in XA, and defaults that the store had to learn of.
+func flavorOf(release string) (*flavor, error) {
+	f := mySQL
+	if strings.Contains(release, "MariaDB") {
+		f = mariaDB
+	}
+	if !strings.HasPrefix(release, f.series+".") {
+		return nil, fmt.Errorf("the server is version %s, on which the store has not been tested, so nothing was changed: use %s %s or %s %s",
+			release, mariaDB.name, mariaDB.series, mySQL.name, mySQL.series)
+	}
+	return f, nil
+}
+
+// semiSync is the name of a variable of semi-synchronous replication, on the primary.
+func (f *flavor) semiSync(variable string) string {
+	return "rpl_semi_sync_" + f.source + "_" + variable
+}

@@ -1,0 +1,126 @@
+package mysql
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+var mySQL = &flavor{
+	name:   "MySQL",
+	series: "8.4",
+
+	misordersNames: true,
+	join:           joinForMySQL,
+	fail: func(condition string) step {
+		return step{text: `SELECT (SELECT 1 UNION ALL SELECT 2) FROM DUAL WHERE ` + condition, columns: []any{}, each: func() {}}
+	},
+	failure: manyRows,
+	impatiently: func(statement string) string {
+		verb, rest, _ := strings.Cut(statement, " ")
+		return verb + ` /*+ SET_VAR(lock_wait_timeout = 1) */ ` + rest
+	},
+	isMaintained: `EXISTS (SELECT 1 FROM performance_schema.metadata_locks WHERE object_type = 'TABLE' AND object_schema = DATABASE()
+		AND FIND_IN_SET(object_name, '%s') AND lock_type IN ('EXCLUSIVE', 'SHARED_NO_READ_WRITE'))`,
+	patiently: func(statements ...string) []step {
+		steps := []step{do(`SET innodb_lock_wait_timeout = 1`)} // until leave
+		for _, statement := range statements {
+			steps = append(steps, do(statement))
+		}
+		return steps
+	},
+	awaitLock: func(name string, limit time.Duration) string { // GET_LOCK counts in whole seconds
+		return fmt.Sprintf(`SELECT /*+ MAX_EXECUTION_TIME(%d) */ GET_LOCK(%s, 1) LIMIT 1`, limit.Milliseconds(), name)
+	},
+
+	everySession: `transaction_isolation = 'READ-COMMITTED'`,
+	ownSession:   `sql_safe_updates = 0, sql_big_selects = 1, sql_select_limit = ` + noRowLimit + `, max_execution_time = 0, transaction_read_only = 0`,
+	// The server has no limit that is only for an idle transaction.
+	enter: []step{do(fmt.Sprintf(`SET wait_timeout = %.0f`, sqlstore.IdleLimit.Seconds()))},
+	leave: []step{do(`SET wait_timeout = DEFAULT, ` + partSession)},
+
+	isolation:    "transaction_isolation",
+	moreSettings: `@@transaction_read_only, @@cte_max_recursion_depth, @@block_encryption_mode, @@windowing_use_high_precision`,
+	userVariables: `(SELECT variable_name, variable_value FROM performance_schema.user_variables_by_thread
+		WHERE thread_id = PS_CURRENT_THREAD_ID()) AS own`,
+	refusedNothing: `SELECT COUNT(*) FROM performance_schema.events_errors_summary_by_thread_by_error JOIN performance_schema.threads USING (thread_id)
+		WHERE thread_id = PS_CURRENT_THREAD_ID() AND error_number = ` + fmt.Sprint(wrongXAState) + ` AND sum_error_raised + sum_error_handled = 0 AND instrumented = 'YES'
+		AND (SELECT enabled FROM performance_schema.setup_instruments WHERE name = 'error') = 'YES'
+		AND NOT EXISTS (SELECT 1 FROM performance_schema.setup_consumers WHERE name LIKE '%instrumentation' AND enabled = 'NO')`,
+	variableKind: `REPLACE(JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(%[1]s), '$[0]')), 'UNSIGNED INTEGER', 'INT UNSIGNED')`,
+
+	source:  "source",
+	replica: "replica",
+	// A server that has a binary log recovers only the prepared transactions that went into it.
+	unlogged:      `@@log_bin AND NOT (@@sql_log_bin AND @@binlog_error_action = 'ABORT_SERVER')`,
+	filterSetting: "FALSE",
+	filterTable: `EXISTS (SELECT 1 FROM performance_schema.replication_applier_global_filters WHERE filter_rule <> ''
+		UNION ALL SELECT 1 FROM performance_schema.replication_applier_filters WHERE filter_rule <> '')`,
+	removeFilters: "CHANGE REPLICATION FILTER REPLICATE_DO_DB = (), REPLICATE_IGNORE_DB = (), REPLICATE_DO_TABLE = (), REPLICATE_IGNORE_TABLE = (), " +
+		"REPLICATE_WILD_DO_TABLE = (), REPLICATE_WILD_IGNORE_TABLE = (), REPLICATE_REWRITE_DB = ();" + andConfigure,
+	countStandbys: `(SELECT COUNT(*) FROM information_schema.processlist WHERE command LIKE 'Binlog Dump%')`,
+	loggedFlush:   []step{do(flush)}, // no filter is allowed
+
+	engineRule: "@@disabled_storage_engines",
+	// A session's next migration is counted, so its id will do for a survey.
+	queryID: "id",
+	// Statements have no ids, so each look stands alone. Their clock counts the turns of a second, and so may be up to one ahead.
+	lastStatement: fmt.Sprint(`UUID_SHORT(), (time - 1) * 1000 + `, (sqlstore.StallLimit - sqlstore.IdleLimit).Milliseconds()),
+	routines: `SELECT 'routine', routine_schema, routine_name, COALESCE(routine_definition, '') FROM information_schema.routines
+		WHERE routine_schema <> 'sys'`,
+	require: requireOfMySQL,
+}
+
+// joinForMySQL lifts the application's limits from each query. A SHOW takes no hint, and obeys the limit on rows all the same.
+func joinForMySQL(statements []string, in *session) string {
+	for i := 0; in != nil && i < len(statements); i++ {
+		if rest, ok := strings.CutPrefix(statements[i], "SELECT "); ok {
+			statements[i] = `SELECT /*+ SET_VAR(sql_big_selects = 1) SET_VAR(max_execution_time = 0) */ ` + rest + ` LIMIT ` + noRowLimit
+		} else if strings.HasPrefix(statements[i], "SHOW ") {
+			statements[i] = `SET sql_big_selects = 1, sql_select_limit = ` + noRowLimit + `; ` + statements[i] + `; SET ` + in.limits
+			in.expected.changes += 2
+		}
+	}
+	return strings.Join(statements, "; ")
+}
+
+func requireOfMySQL(r *surveyor) (grants []string) {
+	const restart = ". Put this in its configuration, and restart it"
+	if r.succeeds(`SELECT 1 FROM information_schema.engines WHERE support <> 'NO' AND engine NOT IN ('InnoDB', 'PERFORMANCE_SCHEMA')
+		AND NOT FIND_IN_SET(engine, @@disabled_storage_engines)`) {
+		r.refuse(allowsOtherEngines+restart, "disabled_storage_engines = ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MRG_MYISAM,MyISAM")
+	}
+	// It could otherwise be installed at any moment, and a statement cannot ask for a variable that may not exist.
+	if !r.succeeds(`SELECT 1 FROM information_schema.plugins WHERE plugin_name = 'rpl_semi_sync_source' AND plugin_status = 'ACTIVE'`) {
+		r.refuse("the server lacks the plugin that says whether a vote must wait for a standby, which need not be enabled"+restart,
+			"plugin_load_add = semisync_source.so")
+	}
+	if !r.holds(`@@performance_schema`) {
+		r.refuse("the server does not show what a session waits for, or what it has left behind"+restart, "performance_schema = ON")
+	}
+	var only, ignored string
+	r.read(`SHOW BINARY LOG STATUS`, []any{new(any), new(any), &only, &ignored, new(any)}, func() {})
+	if only+ignored != "" {
+		r.refuse("the binary log has a filter, and a crash loses a vote that it leaves out. Remove these from the server's configuration, and restart it",
+			"binlog_do_db", "binlog_ignore_db")
+	}
+	for _, need := range [][2]string{
+		{"PROCESS ON *.*", `SELECT 1 FROM information_schema.innodb_metrics LIMIT 1`},
+		{"REPLICATION CLIENT ON *.*", `SHOW BINARY LOG STATUS`},
+		{"XA_RECOVER_ADMIN ON *.*", `XA RECOVER`},
+	} {
+		if !r.isAllowed(need[1]) {
+			grants = append(grants, need[0])
+		}
+	}
+	if !r.may("SHOW_ROUTINE", "") {
+		grants = append(grants, "SHOW_ROUTINE ON *.*")
+	}
+	if !r.may("SELECT", "performance_schema") {
+		grants = append(grants, "SELECT ON performance_schema.*")
+	}
+	r.findFragile(fullTextTables, hasFullText)
+	return grants
+}

@@ -1,0 +1,66 @@
+package mysql
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// rounds lets callers share one answer from the server, which is sought after they have all asked. One round runs at a time. So the
+// busier the server is, the more callers share each, and an idle one answers at once.
+type rounds[Q, A any] struct {
+	answer func([]Q) (A, error)
+
+	mu      sync.Mutex
+	next    *round[Q, A]
+	running bool
+}
+
+type round[Q, A any] struct {
+	questions []*Q
+	done      chan struct{}
+	answer    A
+	err       error
+}
+
+// ask withdraws its question if the context ends first, so no more are queued than there are callers. A round that has begun goes on.
+func (r *rounds[Q, A]) ask(ctx context.Context, question Q) (answer A, _ error) {
+	r.mu.Lock()
+	if r.next == nil {
+		r.next = &round[Q, A]{done: make(chan struct{})}
+	}
+	ours := r.next
+	if ours.questions = append(ours.questions, &question); !r.running {
+		r.running = true
+		go r.run()
+	}
+	r.mu.Unlock()
+	select {
+	case <-ours.done:
+		return ours.answer, ours.err
+	case <-ctx.Done():
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		ours.questions = slices.DeleteFunc(ours.questions, func(q *Q) bool { return q == &question })
+		return answer, ctx.Err()
+	}
+}
+
+func (r *rounds[Q, A]) run() {
+	for now, questions := r.take(); questions != nil; now, questions = r.take() {
+		now.answer, now.err = r.answer(questions)
+		close(now.done)
+	}
+}
+
+func (r *rounds[Q, A]) take() (now *round[Q, A], questions []Q) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now, r.next = r.next, nil; now != nil {
+		for _, q := range now.questions {
+			questions = append(questions, *q)
+		}
+	}
+	r.running = questions != nil
+	return now, questions
+}
