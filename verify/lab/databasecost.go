@@ -24,6 +24,7 @@ var syncQueries = map[localdb.Kind][]string{
 		"SELECT sum(fsyncs) FROM pg_stat_io WHERE object = 'wal'", // from version 18 on
 	},
 	localdb.MariaDB: {"SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'INNODB_DATA_FSYNCS'"},
+	localdb.MySQL:   {"SELECT variable_value FROM performance_schema.global_status WHERE variable_name = 'INNODB_DATA_FSYNCS'"},
 }
 
 // A databaseMeter adds up what one server costs. Its processes come and go, and a reading fails
@@ -107,7 +108,7 @@ func (m *databaseMeter) growth(c counter, value uint64) uint64 {
 	return value - min(before, value)
 }
 
-// pid reads the file that both kinds of server keep among their data.
+// pid reads the file that every kind of server keeps among its data.
 func (m *databaseMeter) pid() (pid int, ok bool) {
 	files, _ := filepath.Glob(filepath.Join(m.server.Dir, "data", "*.pid"))
 	if len(files) == 0 {

@@ -7,14 +7,23 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/verify/lab/history"
 )
+
+// needsServer is for MySQL, which not every machine can install.
+func needsServer(t *testing.T, store string) {
+	if localdb.Kind(store) == localdb.MySQL {
+		notrun.SkipIf(t, localdb.Installed(localdb.MySQL))
+	}
+}
 
 // The lab itself fails a run whose rows do not balance.
 func TestPromisesHoldOnDatabases(t *testing.T) {
 	t.Parallel()
-	for _, store := range []string{"postgres", "postgres-reserve", "mariadb"} {
+	for _, store := range []string{"postgres", "postgres-reserve", "mariadb", "mysql"} {
 		t.Run(store, func(t *testing.T) {
+			needsServer(t, store)
 			t.Parallel()
 			s := small(t, "6s", `
 				{at = "0.3s", for = "0.5s", do = "kill", target = ["replica:0"]},
@@ -32,8 +41,9 @@ func TestPromisesHoldOnDatabases(t *testing.T) {
 
 func TestDatabaseServersAreMetered(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB, localdb.MySQL} {
 		t.Run(string(kind), func(t *testing.T) {
+			needsServer(t, string(kind))
 			t.Parallel()
 			server, err := localdb.New(kind)
 			if err != nil {

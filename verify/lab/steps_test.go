@@ -64,8 +64,9 @@ func TestStepsHoldUnderTheOtherFaults(t *testing.T) {
 // The lab itself fails a run whose rows do not balance.
 func TestStepsHoldOnDatabases(t *testing.T) {
 	t.Parallel()
-	for _, store := range []string{"postgres", "mariadb"} {
+	for _, store := range []string{"postgres", "mariadb", "mysql"} {
 		t.Run(store, func(t *testing.T) {
+			needsServer(t, store)
 			t.Parallel()
 			s := small(t, "3s", `
 				{at = "0.3s", for = "0.5s", do = "kill", target = ["replica:0"]},

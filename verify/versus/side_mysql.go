@@ -11,7 +11,10 @@ import (
 	"github.com/keelwright/keelwright/store/mysql"
 )
 
-func init() { addXASystems("maria", mariaDB) }
+func init() {
+	addXASystems("maria", mariaDB)
+	addXASystems("mysql", mySQL)
+}
 
 // addXASystems adds the interfaces of store/mysql on an engine, and their floors.
 func addXASystems(prefix string, e *engine) {

@@ -101,7 +101,7 @@ func (c Cluster) ProcessesOfClients() int { return cmp.Or(c.ClientProcesses, c.C
 
 func (c Cluster) validate(p *problems) {
 	p.oneOf("system", c.System, "keelwright", "2pc", "2pc-etcd")
-	p.oneOf("store", c.Store, "embedded", "postgres", "postgres-reserve", "mariadb")
+	p.oneOf("store", c.Store, "embedded", "postgres", "postgres-reserve", "mariadb", "mysql")
 	p.oneOf("disk", c.Disk, "shared", "own")
 	p.require(!c.Modelled() || c.System != "2pc-etcd", `disk = "own" cannot be applied to 2pc-etcd: the lab cannot slow etcd's syncs`)
 	within(p, "tcp_rto_min", c.TCPRTOMin.Duration, 0, time.Second)
@@ -117,7 +117,7 @@ func (c Cluster) validate(p *problems) {
 	p.require(c.Replicas <= 1 || c.SQL(), "replicas above 1 need a SQL store")
 	p.require(c.Replicas <= 1 || c.System == "keelwright", "replicas above 1 cannot be applied to %s", c.System)
 	p.require(!c.QueueStatements || c.Store == "postgres", `queue_statements needs the store "postgres"`)
-	p.require(!c.OneServer || c.SQL() && !c.Reserves(), `one_server needs the store "postgres" or "mariadb"`)
+	p.require(!c.OneServer || c.SQL() && !c.Reserves(), `one_server needs the store "postgres", "mariadb" or "mysql"`)
 	within(p, "service_processes", c.ServiceProcesses, 1, maxProcesses)
 	within(p, "clients", c.Clients, 1, maxProcesses)
 	within(p, "client_processes", c.ClientProcesses, 0, c.Clients)

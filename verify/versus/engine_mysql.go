@@ -1,0 +1,43 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	_ "github.com/go-sql-driver/mysql"
+
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+)
+
+// Each server keeps its default as to the binary log, which MySQL writes and MariaDB does not.
+var (
+	mariaDB = xaEngine(localdb.MariaDB, "information_schema", "innodb_log_file_size=512M")
+	mySQL   = xaEngine(localdb.MySQL, "performance_schema", "innodb_redo_log_capacity=512M")
+)
+
+func xaEngine(kind localdb.Kind, statusSchema, logSize string) *engine {
+	status := `SELECT variable_value FROM ` + statusSchema + `.global_status WHERE variable_name = `
+	return &engine{
+		driver:     "mysql",
+		socket:     "socket",
+		take:       `UPDATE stock SET free = free - 1 WHERE item = ? AND free > 0`,
+		record:     `INSERT INTO bookings VALUES (?, ?)`,
+		flushes:    status + `'INNODB_DATA_FSYNCS'`,
+		statements: status + `'QUERIES'`,
+		start: func(settings) (*localdb.Server, error) {
+			return localdb.New(kind, "max_connections=2000", "innodb_buffer_pool_size=1G", logSize,
+				"innodb_flush_log_at_trx_commit=1", "character_set_server=utf8mb4", "transaction_isolation=READ-COMMITTED")
+		},
+		dsn: func(dir, database string) string { return localdb.Address{Kind: kind, Dir: dir}.DSN(database) },
+		create: func(s *server, database string, with settings) error {
+			return errors.Join(s.Create(database), s.run(database, append(unrelatedTables(with.Tables, "bigint AUTO_INCREMENT"), stockTable, bookingsTable,
+				fmt.Sprintf(`INSERT INTO stock SELECT n - 1, %d FROM JSON_TABLE(CONCAT('[', REPEAT('0,', %d), '0]'), '$[*]' COLUMNS (n FOR ORDINALITY)) AS numbers`,
+					stocked, with.rows()-1))...))
+		},
+		drop: func(s *server, database string) error {
+			// A part that was left prepared keeps its tables, which then go with the server.
+			_ = s.run("", "SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1", "DROP DATABASE "+database)
+			return nil
+		},
+	}
+}
