@@ -57,8 +57,8 @@ func (p *Pair) startSemiSynchronous(kind Kind) error {
 		for i := range settings {
 			settings[i] = kind.Say(settings[i])
 		}
-		if kind == MySQL {
-			settings = append(settings, "gtid_mode=ON", "enforce_gtid_consistency=ON")
+		if kind == MySQL { // with workers, STOP REPLICA waits a minute for the rest of a transaction that was cut short
+			settings = append(settings, "replica_parallel_workers=0", "gtid_mode=ON", "enforce_gtid_consistency=ON")
 		}
 		return New(kind, append(settings, "log_bin=binlog", "sync_binlog=1")...)
 	}
