@@ -17,7 +17,7 @@ type HostedJob interface {
 type instructionJob struct{ client, result string }
 
 func (x *instructionJob) Run(h *Host, j *Job) (err error) {
-	x.result, err = h.prepare(&j.ctx, j.request, x.client)
+	x.result, err = h.prepare(j.ctx, j.request, x.client)
 	return err
 }
 

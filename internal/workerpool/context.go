@@ -11,25 +11,35 @@ type Context struct {
 	// until it hands the job over.
 	context.Context
 
-	pool     interface{ aboutToBlock(*Context) }
-	isSync   bool
-	mayHold  bool // set before the job begins
-	detached bool // touched only by the job's worker
+	pool *shared
+	real *cancellable // guarded by the pool's mutex, as is cancelled
 
-	mu        *sync.Mutex // the pool's, which guards the rest
-	real      context.Context
-	cancel    context.CancelFunc
 	cancelled bool
+	isSync    bool
+	mayHold   bool // set before the job begins
+	detached  bool // touched only by the job's worker
+}
+
+// shared is the side of a pool that its contexts use.
+type shared struct {
+	mu           sync.Mutex
+	aboutToBlock func(*Context) // called with the lock held
+}
+
+type cancellable struct {
+	context.Context
+	cancel context.CancelFunc
 }
 
 // Done also has the job's worker replaced, since whoever asks for it is about to wait.
 func (x *Context) Done() <-chan struct{} {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+	x.pool.mu.Lock()
+	defer x.pool.mu.Unlock()
 	x.pool.aboutToBlock(x)
 	if x.real == nil {
-		if x.real, x.cancel = context.WithCancel(x.Context); x.cancelled {
-			x.cancel()
+		x.real = new(cancellable)
+		if x.real.Context, x.real.cancel = context.WithCancel(x.Context); x.cancelled {
+			x.real.cancel()
 		}
 	}
 	return x.real.Done()
@@ -40,8 +50,8 @@ func (x *Context) announcedWait() bool { return x.real != nil }
 
 // Err implements [context.Context].
 func (x *Context) Err() error {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+	x.pool.mu.Lock()
+	defer x.pool.mu.Unlock()
 	if x.cancelled {
 		return context.Canceled
 	}
@@ -50,10 +60,10 @@ func (x *Context) Err() error {
 
 // Cancel ends the context.
 func (x *Context) Cancel() {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.cancelled = true; x.cancel != nil {
-		x.cancel()
+	x.pool.mu.Lock()
+	defer x.pool.mu.Unlock()
+	if x.cancelled = true; x.real != nil {
+		x.real.cancel()
 	}
 }
 

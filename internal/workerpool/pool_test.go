@@ -9,11 +9,11 @@ import (
 )
 
 type job struct {
-	ctx  Context
+	ctx  *Context
 	work func(context.Context)
 }
 
-func (j *job) Context() *Context { return &j.ctx }
+func (j *job) Context() *Context { return j.ctx }
 
 var syncBegan = new(job)
 
@@ -29,15 +29,13 @@ type rig struct {
 func withPool(t *testing.T, f func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &rig{began: time.Now()}
-		s.Pool = New(t.Context(), func(j *job) { j.work(&j.ctx) }, func() {}, syncBegan)
+		s.Pool = New(t.Context(), func(j *job) { j.work(j.ctx) }, func() {}, syncBegan)
 		f(t, s)
 	})
 }
 
 func (s *rig) job(isSync bool, work func(context.Context)) *job {
-	j := &job{work: work}
-	s.Bind(j, isSync)
-	return j
+	return &job{s.NewContext(isSync), work}
 }
 
 // finish hands over jobs, and returns what has finished after a while.
@@ -181,7 +179,7 @@ func TestAJobThatBlocksABorrowedGoroutineHoldsUpNothing(t *testing.T) {
 func TestAJobThatComesAfterThePoolsContextHasEndedStillRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		s := &rig{New(ctx, func(j *job) { j.work(&j.ctx) }, func() {}, syncBegan), time.Now()}
+		s := &rig{New(ctx, func(j *job) { j.work(j.ctx) }, func() {}, syncBegan), time.Now()}
 		s.finish(0, s.job(prepareJob, quick)) // which leaves a worker idle
 		cancel()
 		synctest.Wait()
@@ -195,7 +193,7 @@ func TestAJobThatComesAfterThePoolsContextHasEndedStillRuns(t *testing.T) {
 func TestAJobBehindOneThatHangsStillRunsOnceSupervisionHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		s := &rig{New(ctx, func(j *job) { j.work(&j.ctx) }, func() {}, syncBegan), time.Now()}
+		s := &rig{New(ctx, func(j *job) { j.work(j.ctx) }, func() {}, syncBegan), time.Now()}
 		hang := make(chan struct{})
 		defer close(hang)
 		hung, release := func(context.Context) { <-hang }, s.job(prepareJob, quick)

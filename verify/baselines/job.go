@@ -19,18 +19,18 @@ var syncBegan = &job{kind: syncJob}
 // A job is one call of the store.
 type job struct {
 	kind    jobKind
-	ctx     workerpool.Context
+	ctx     *workerpool.Context
 	part    *part
 	request keelwright.Request
 	err     error
 }
 
 // Context implements [workerpool.Job].
-func (j *job) Context() *workerpool.Context { return &j.ctx }
+func (j *job) Context() *workerpool.Context { return j.ctx }
 
 func (p *participant) newJob(kind jobKind, pt *part) *job {
 	j := &job{kind: kind, part: pt}
-	p.pool.Bind(j, kind == syncJob)
+	j.ctx = p.pool.NewContext(kind == syncJob)
 	p.jobs = append(p.jobs, j)
 	return j
 }
@@ -47,13 +47,13 @@ func (p *participant) run(j *job) {
 	defer j.ctx.Cancel()
 	switch {
 	case j.kind == prepareJob:
-		j.err = p.store.Prepare(&j.ctx, j.request)
+		j.err = p.store.Prepare(j.ctx, j.request)
 	case j.kind == syncJob:
-		j.err = p.store.Sync(&j.ctx)
+		j.err = p.store.Sync(j.ctx)
 	case j.part.outcome == keelwright.Committed:
-		j.err = p.store.Commit(&j.ctx, j.part.Part)
+		j.err = p.store.Commit(j.ctx, j.part.Part)
 	default:
-		j.err = p.store.Abort(&j.ctx, j.part.Part)
+		j.err = p.store.Abort(j.ctx, j.part.Part)
 	}
 }
 
@@ -67,10 +67,10 @@ func (p *participant) start(store keelwright.AsyncStore, j *job) {
 	}
 	switch {
 	case j.kind == prepareJob:
-		store.StartPrepare(&j.ctx, j.request, done)
+		store.StartPrepare(j.ctx, j.request, done)
 	case j.part.outcome == keelwright.Committed:
-		store.StartCommit(&j.ctx, j.part.Part, done)
+		store.StartCommit(j.ctx, j.part.Part, done)
 	default:
-		store.StartAbort(&j.ctx, j.part.Part, done)
+		store.StartAbort(j.ctx, j.part.Part, done)
 	}
 }
