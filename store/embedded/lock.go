@@ -62,6 +62,10 @@ func (tx *Tx) claimOn(r *row) *claim {
 			return c
 		}
 	}
+	if tx.firstClaim.tx == nil && len(tx.claims) == 0 {
+		tx.firstClaim, tx.claims = claim{tx: tx, row: r}, tx.oneClaim[:0]
+		return &tx.firstClaim
+	}
 	return &claim{tx: tx, row: r}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A floor says nothing of whether a part below it was applied or lost. So the tables keep that much of the fence
@@ -39,6 +40,9 @@ func (db *DB) dropOldFence(before int64) error {
 
 // confirmOld is Confirm for a part that is below the floor, and not held. It runs without db.mu.
 func (db *DB) confirmOld(part keelwright.Part) error {
+	if protocol.SeriesID(part.Tx.Epoch().Series).IsMark() { // which is asked about every second, and has no parts
+		return keelwright.ErrForgotten
+	}
 	found, err := db.findCommit(part)
 	if !found && err == nil { // the tables may be behind
 		if _, err = db.writeBehind(); err == nil {

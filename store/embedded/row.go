@@ -15,6 +15,7 @@ type row struct {
 	state
 
 	holders         []*claim
+	oneHolder       [1]*claim // room for the first
 	waiters         []*waiter
 	pressure        int           // see policy.go
 	usualHold       time.Duration // likewise; 0 until it has been held exclusively
@@ -55,6 +56,7 @@ func (rs *rows) find(service, key string) *row {
 	r := rs.evict()
 	if r == nil {
 		r = new(row)
+		r.holders = r.oneHolder[:0]
 	}
 	r.name = string(rs.scratch)
 	rs.byName[r.name] = r
