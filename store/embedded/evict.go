@@ -9,12 +9,12 @@ import (
 // handle runs the handler, which is the only time at which a Tx can be evicted.
 func (db *DB) handle(ctx context.Context, tx *Tx, req keelwright.Request) (err error) {
 	db.mu.Lock()
-	db.handling[tx.part] = tx
+	db.handling.Set(tx.part, tx)
 	db.mu.Unlock()
 	defer func() {
 		db.mu.Lock()
 		defer db.mu.Unlock()
-		if delete(db.handling, tx.part); tx.evicted {
+		if db.handling.Delete(tx.part); tx.evicted {
 			err = errEvicted
 		}
 	}()
@@ -25,7 +25,7 @@ func (db *DB) handle(ctx context.Context, tx *Tx, req keelwright.Request) (err e
 func (db *DB) Evict(part keelwright.Part) bool {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	tx := db.handling[part]
+	tx := db.handling.Get(part)
 	if tx == nil || tx.inCall {
 		return false
 	}

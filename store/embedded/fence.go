@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/fewmap"
 )
 
 const (
@@ -19,15 +20,17 @@ const (
 // are also in memory, each as one map. The others must not be: floors do not rise while an
 // acceptor is away, which may be for hours.
 type fence struct {
-	floors   map[uint64]uint32 // by series
+	floors   fewmap.Map[uint64, uint32] // by series
 	epochs   map[keelwright.Epoch]*epochFence
 	unsaved  map[keelwright.Epoch]*epochFence
-	services map[string]uint32 // numbered from 1, in this process only
+	services fewmap.Map[string, uint32] // numbered from 1, in this process only
 	budget   int
-	clock    uint64 // counts uses
+	clock    uint64      // counts uses
+	latest   *epochFence // the one in epochs that was used last, or nil
 }
 
 type epochFence struct {
+	epoch    keelwright.Epoch
 	parts    map[fenceKey]keelwright.PartState
 	reserved int           // the parts that the map was made for
 	complete bool          // the tables have nothing that parts lacks
@@ -47,20 +50,18 @@ const digestOffset = len(keelwright.ID{}) - len(fenceKey{}.digest)
 
 func newFence(budget int) fence {
 	return fence{
-		floors:   map[uint64]uint32{},
-		epochs:   map[keelwright.Epoch]*epochFence{},
-		unsaved:  map[keelwright.Epoch]*epochFence{},
-		services: map[string]uint32{},
-		budget:   budget,
+		epochs:  map[keelwright.Epoch]*epochFence{},
+		unsaved: map[keelwright.Epoch]*epochFence{},
+		budget:  budget,
 	}
 }
 
-func (f *fence) forgot(e keelwright.Epoch) bool { return e.Number < f.floors[e.Series] }
+func (f *fence) forgot(e keelwright.Epoch) bool { return e.Number < f.floors.Get(e.Series) }
 
 // state reports what the fence says of a part, unless that takes [DB.loadEpoch].
 func (f *fence) state(part keelwright.Part) (state keelwright.PartState, ok bool) {
 	ef := f.epoch(part.Tx.Epoch())
-	state = ef.parts[fenceKey{[24]byte(part.Tx[digestOffset:]), f.services[part.Service]}]
+	state = ef.parts[fenceKey{[24]byte(part.Tx[digestOffset:]), f.services.Get(part.Service)}]
 	return state, state != unknown || ef.complete
 }
 
@@ -81,21 +82,29 @@ func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 }
 
 func (f *fence) epoch(e keelwright.Epoch) *epochFence {
-	ef := f.epochs[e]
+	ef := f.latest
+	if ef == nil || ef.epoch != e {
+		ef = f.epochs[e]
+	}
 	if ef == nil {
-		ef = &epochFence{parts: map[fenceKey]keelwright.PartState{}}
+		ef = &epochFence{epoch: e, parts: map[fenceKey]keelwright.PartState{}}
 		f.epochs[e] = ef
 	}
 	f.clock++
-	ef.usedAt = f.clock
+	f.latest, ef.usedAt = ef, f.clock
 	return ef
 }
 
+func (f *fence) drop(e keelwright.Epoch) {
+	delete(f.epochs, e)
+	f.latest = nil
+}
+
 func (f *fence) number(service string) uint32 {
-	n := f.services[service]
+	n := f.services.Get(service)
 	if n == 0 {
-		n = uint32(len(f.services) + 1)
-		f.services[service] = n
+		n = uint32(f.services.Len() + 1)
+		f.services.Set(service, n)
 	}
 	return n
 }
@@ -114,7 +123,7 @@ func (f *fence) evict(inUse *epochFence, written uint64) {
 	for _, e := range slices.SortedFunc(maps.Keys(f.epochs), byUse) {
 		if ef := f.epochs[e]; excess > 0 && ef != inUse && ef.loading == nil && ef.chunk == nil && ef.savedIn <= written {
 			excess -= ef.size()
-			delete(f.epochs, e)
+			f.drop(e)
 		}
 	}
 }
@@ -123,14 +132,14 @@ func (ef *epochFence) size() int { return epochOverhead + max(len(ef.parts), ef.
 
 // raise reports whether the floor rose. The tables keep what is below it for a while; see receipts.go.
 func (f *fence) raise(floor keelwright.Epoch, cp *checkpoint) bool {
-	if floor.Number <= f.floors[floor.Series] {
+	if floor.Number <= f.floors.Get(floor.Series) {
 		return false
 	}
-	f.floors[floor.Series] = floor.Number
+	f.floors.Set(floor.Series, floor.Number)
 	cp.set(binary.BigEndian.AppendUint64([]byte{keyFloor}, floor.Series), binary.BigEndian.AppendUint32(nil, floor.Number))
 	for e := range f.epochs {
 		if f.forgot(e) {
-			delete(f.epochs, e)
+			f.drop(e)
 		}
 	}
 	return true
@@ -147,7 +156,7 @@ func (f *fence) save(cp *checkpoint) {
 
 func (f *fence) loadFloors(t tables) error {
 	return t.scan([]byte{keyFloor}, func(key, value *decoder) error {
-		f.floors[key.uint64()] = value.uint32()
+		f.floors.Set(key.uint64(), value.uint32())
 		return nil
 	})
 }

@@ -17,7 +17,7 @@ func (db *DB) Recover(_ context.Context, part keelwright.Part, raise keelwright.
 	case err != nil:
 		return keelwright.Record{}, err
 	case state == keelwright.PartHeld:
-		tx := db.held[part]
+		tx := db.held.Get(part)
 		if raised := tx.register.Max(raise); raised != tx.register {
 			db.append(appendRegister(appendPart([]byte{recordRegister}, part), raised))
 			db.setRegister(tx, raised)

@@ -3,7 +3,6 @@ package embedded
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/keelwright/keelwright"
@@ -42,7 +41,7 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 		return err
 	}
 	db.append(tx.record)
-	db.held[req.Part] = tx
+	db.held.Set(req.Part, tx)
 	return nil
 }
 
@@ -65,7 +64,7 @@ func (db *DB) state(part keelwright.Part) (keelwright.PartState, error) {
 		switch err := db.err(); {
 		case err != nil:
 			return unknown, err
-		case db.held[part] != nil:
+		case db.held.Get(part) != nil:
 			return keelwright.PartHeld, nil
 		case db.fence.forgot(part.Tx.Epoch()):
 			return unknown, keelwright.ErrForgotten
@@ -92,7 +91,7 @@ func (db *DB) Abort(_ context.Context, part keelwright.Part) error {
 func (db *DB) finish(outcome byte, part keelwright.Part) error {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	tx := db.held[part]
+	tx := db.held.Get(part)
 	if tx == nil && outcome == recordCommit {
 		switch state, err := db.state(part); {
 		case errors.Is(err, keelwright.ErrForgotten), state == keelwright.PartCommitted:
@@ -102,7 +101,7 @@ func (db *DB) finish(outcome byte, part keelwright.Part) error {
 		case state != keelwright.PartHeld:
 			return keelwright.ErrLost
 		}
-		tx = db.held[part] // it was prepared while state read the tables
+		tx = db.held.Get(part) // it was prepared while state read the tables
 	}
 	if err := db.err(); err != nil || tx == nil {
 		return err
@@ -125,7 +124,7 @@ func (db *DB) carryOut(outcome byte, tx *Tx) {
 	if tx.saved {
 		db.pending.delete(appendPart([]byte{keyHeld}, tx.part))
 	}
-	delete(db.held, tx.part)
+	db.held.Delete(tx.part)
 	tx.release()
 }
 
@@ -156,7 +155,11 @@ func (db *DB) Held(context.Context) ([]keelwright.Part, error) {
 	if err := db.err(); err != nil {
 		return nil, err
 	}
-	return slices.Collect(maps.Keys(db.held)), nil
+	held := slices.Grow([]keelwright.Part(nil), db.held.Len())
+	for part := range db.held.All() {
+		held = append(held, part)
+	}
+	return held, nil
 }
 
 // Confirm implements [keelwright.Store].

@@ -74,7 +74,7 @@ func (w *work) Prepare(_ context.Context, req keelwright.Request) error {
 		return err
 	}
 	db.append(tx.record)
-	db.held[req.Part] = tx
+	db.held.Set(req.Part, tx)
 	return nil
 }
 
