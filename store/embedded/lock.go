@@ -82,7 +82,9 @@ func (c *claim) fits(m mode) bool {
 func (c *claim) grant(m mode, now time.Time) {
 	if c.mode == unheld {
 		c.slot, c.since = len(c.row.holders), now
-		c.row.holders = append(c.row.holders, c)
+		if c.row.holders = append(c.row.holders, c); c.slot == 1 {
+			c.row.oneHolder[0] = nil // they have moved, and the row must not keep a finished Tx in memory
+		}
 		c.tx.claims = append(c.tx.claims, c)
 		c.row.pressure = max(c.row.pressure-1, 0)
 	}
