@@ -130,7 +130,7 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 	case protocol.Layout:
 		a.groups.onLayout(m)
 	case protocol.Bindings:
-		a.binder.onBindings(m.All)
+		a.binder.onPassedBindings(m)
 	case protocol.Findings:
 		// Our receipt lets the sender retire, so it promises that they will be part of our own handover.
 		if s := a.groups.outsiders[i]; s.Group < a.cfg.Group && a.stage < protocol.Retiring {
