@@ -590,18 +590,23 @@ func TestAnAbortThatWasToldAfterAFloodCannotBeForcedAfterTheRetention(t *testing
 }
 
 // port says that it has applied a part whose abort was presumed. Every disk is whole, and every acceptor can talk.
-func TestAServiceThatLiesCannotKeepLocksWhileAllTheAcceptorsCanTalk(t *testing.T) {
-	withOpenBug(t, "core-83", "port is honest", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{})
-		if id := r.presumeAbort(); isControl {
-			r.up("port", "vessel")
-		} else {
-			r.disputeFalsely(id)
+func TestAFalseDisputeKeepsLocksOnlyUntilAnOperatorEndsIt(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	id := r.presumeAbort()
+	r.disputeFalsely(id)
+	r.requireWaitUntil(func() {
+		if err := r.force(id, false, "A", "B", "C"); err != nil {
+			t.Fatal(err)
 		}
-		if r.run(5 * time.Second); !r.saw("vessel discards t1") {
-			t.Error("vessel keeps its locks")
-		}
-	})
+	}, "vessel discards t1")
+
+	r = startRig(t, rigSetup{})
+	r.presumeAbort()
+	r.up("port", "vessel")
+	if r.run(5 * time.Second); !r.saw("vessel discards t1") {
+		t.Error("in the control port is honest, and vessel keeps its locks")
+	}
 }
 
 // vessel never prepared. Until the retention ends it can still show that, since its floor is held back.

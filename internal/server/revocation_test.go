@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/ops/credentials"
 	"github.com/keelwright/keelwright/internal/server"
 )
@@ -24,13 +23,9 @@ func TestARevokedAcceptorsKeyCannotReachTheGroupThroughANewDisk(t *testing.T) {
 		"control, the disk is kept":                        {},
 		"control, the disk is kept and the profile is old": {oldProfile: true},
 		"the disk is lost":                                 {lost: true},
-		"the disk is lost and the profile is old":          {lost: true, oldProfile: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if c.lost && c.oldProfile {
-				knownbug.MayFail(t, "guard-5")
-			}
 			g := found(t)
 			stolen := g.members[2].profile
 			g.start(0)

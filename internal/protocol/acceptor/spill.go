@@ -47,6 +47,9 @@ func (lg *ledger) writeClosed(m protocol.Closed) {
 	e := lg.epoch(m.Epoch)
 	wasSpilled := e != nil && e.wasSpilled || lg.series[m.Epoch.Series].spilled.Has(m.Epoch.Number)
 	lg.write(m)
+	if s := lg.series[m.Epoch.Series]; m.List.Doubtful && !lg.inherited(s.ID) && lg.peers.isMajority(lg.peers.unrestarted(s)) {
+		s.closedUnrestarted = s.closedUnrestarted.Plus(protocol.Only(m.Epoch.Number))
+	}
 	lg.awaitSync(lg.series[m.Epoch.Series], protocol.Only(m.Epoch.Number))
 	if wasSpilled {
 		lg.log.onceSynced(func() { lg.storage.DropSpilled(m.Epoch) })
