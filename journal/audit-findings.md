@@ -620,8 +620,8 @@ Some that failed on a starved machine were played once more, with the same seed,
 | `sql-long-absence` | 3661868240 | 212 `no-needless-wait` | The same. | |
 | `agent-unsent` | 4247235095 | 1,390 `no-needless-wait` | The same. | |
 | `minority-and-service` | 2409818890 | 352 `no-needless-wait` | The same. | |
-| `replace-interrupted` | 3266141632 | 11 `no-such-service`, 11 `answered` | New. After a replacement and one later restart, lookups for a service that does not exist were never answered. `causeOfDoubt` counts the new machine as restarted. | |
-| `force-and-groups` | 1394953254 | 45 `answered` | Thirty ids were minted in an epoch that every disk had lost, when two of the three were already empty. No service was asked, and their lookups got no answer. P4 dates a loss against the transaction, so by its words they were due one. | |
+| `replace-interrupted` | 3266141632 | 11 `no-such-service`, 11 `answered` | New. After a replacement and one later restart, lookups for a service that does not exist were never answered. `causeOfDoubt` counts the new machine as restarted. [Since fixed](a-failover-is-a-start.md#left-as-it-is). | |
+| `force-and-groups` | 1394953254 | 45 `answered` | Thirty ids were minted in an epoch that every disk had lost, when two of the three were already empty. No service was asked, and their lookups got no answer. P4 dates a loss against the transaction, so by its words they were due one. But an id shows only its epoch, and one from before the losses may have committed, so no answer is safe. The guarantees now say that a transaction dates from its epoch. | |
 | `sql-unplugged` | 205190884 | 2 `locks-freed`, 4 `result-in-time` | [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md). MariaDB queued for a processor 13 s a second, and two locks took 5.5 and 6.9 s. | Passed. |
 | `joined-schema` | 1483698960 | 4 `result-in-time` | Taken for check-50. Results waited for as long as a starved MariaDB optimized its tables, 6.2 s. | Passed. |
 | `mariadb-failover` | 2977846328 | 1 `stalls-cost-time` | [check-51](bugs/check-51-a-slow-server-costs-transactions.md). | Passed. |

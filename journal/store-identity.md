@@ -45,6 +45,8 @@ since a mark from before a restore is now of an earlier generation.
 
 ### The last few commits
 
+This is the design of 8a061a7a. [A later one](a-mark-covers-commits.md) replaced its list and its trail.
+
 A mark rises once a second, so a store that lacks less than that has them all.
 
 | option | cost for each vote | result |
@@ -131,7 +133,7 @@ The host took more from the new build's runs (401, 413 and 327 CPU-seconds, agai
 
 ## What is left
 
-These lose nothing more than the store has already lost, but can leave the loss unreported or reported late. Each needs a store that has lost a synced write. [A failover is now checked like a start](a-failover-is-a-start.md), and a position in each vote would close most of the rest, at the price in the table above.
+These were left at 8a061a7a. Each needs a store that has lost a synced write, and could leave the loss unreported or reported late. [The next design](a-mark-covers-commits.md) closes them, but for its two limits and the last two items here.
 
 - If its store does not count failovers, or the database goes back within one run of its server, a running service takes work for up to a second, or makes one vote if it was idle. A key that the database has lost can commit again in that time.
 - A loss is missed at a start if every lost commit was overtaken by 128 parts that were prepared before it, and the store has its last mark.

@@ -179,9 +179,11 @@ With about one core or less, `TestUpgrade`, `TestKillAtEachStep` and `TestAHungH
 | rival stores | 3,000,500,001 to 3,000,500,600 | 2 |
 | even groups | 10,000,500,001 to 10,000,500,600 | 0 |
 
-That is 4,600 of the 20,000 that the new rules should have. Neither failure changed an outcome, and both are open.
+That is 4,600 of the 20,000 that the new rules should have. Neither failure changed an outcome, and both have since been fixed.
 
 - **3000500258.** A failover has the original ask for its name afresh, with a new mark, and for that moment no live writer serves. A copy that lacks no mark asks at the same instant, and both post that they take over.
-  The original then finds that it lacks the copy's mark, and since it has served before, it reports a fork. The first thing to try is that a process which is only being admitted again keeps its old mark live, and goes on judging.
+  The original then finds that it lacks the copy's mark, and since it has served before, it reports a fork. Its old mark now counts as live for a newcomer, and it does not wait for the newcomer (`TestACopyThatStartsDuringAFailoverStopsOnlyItself`).
+  With only the first half, a true replica and the original waited two seconds for each other.
 - **3000500402.** A hostile service has been revoked, one acceptor has a bad disk, and two of five are away. One acceptor repeats an inquiry at ballot 5, though the others have promised ballot 8, and the part stays held.
-  It resembles core-14, but that was not established, and nor was whether 28b0bb78 does the same.
+  It looked like core-14, and was not: the store had no name, and so answered nothing. The thief had taken some acceptors to generation 1,063 and left others at 4. Offers are not passed on, and a step is at most 1,024, so the operator's word suited no majority.
+  An offer now ends the generations that are 512 or more before it, at every acceptor (`TestOneWordSuitsAcceptorsWhoseOffersAreFarApart`). To offer the nearest generation within the step was rejected, since a mistyped word would then be spent at every start.

@@ -18,13 +18,13 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
 | [core-13](core-13-two-transactions-with-one-id.md) | A client could find two transactions with one id | fixed |
-| [core-14](core-14-a-contradicted-majority-waits.md) | A bare majority waits if a service contradicts it | partly open |
+| [core-14](core-14-a-contradicted-majority-waits.md) | A bare majority waits if a service contradicts it | the price of an odd group |
 | [core-15](core-15-a-restored-store-discarded-anothers-part.md) | A restored store still discarded a commit, under another service's credential | fixed |
 | [core-16](core-16-a-part-in-doubt-kept-every-later-list.md) | A part that waited for an operator kept every later list | fixed |
 | [core-17](core-17-a-handler-that-outlasts-the-retention.md) | A handler that outlasted the retention could leave a part for an operator | fixed |
 | [core-18](core-18-a-taken-name-outlasts-the-revocation.md) | A name that a thief had taken stayed taken after the revocation | fixed |
 | [core-19](core-19-a-successor-said-expired-of-a-lost-epoch.md) | A successor said *expired* of an epoch that was lost | fixed |
-| [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | open |
+| [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | a limit |
 | [core-25](core-25-a-false-dispute-opens-force.md) | A false dispute let `force` overrule a saved abort | fixed |
 | [core-26](core-26-a-witness-in-reach-is-not-heard.md) | A service that applied a lost commit was in reach, and was not heard | fixed |
 | [core-40](core-40-an-old-data-directory-was-changed.md) | An acceptor changed the data directory that it refused | fixed |
@@ -48,7 +48,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [core-80](core-80-a-flood-opened-force-after-the-retention.md) | An abort that was told after a flood could be forced to commit after the retention | fixed |
 | [core-81](core-81-a-restarted-member-vouched.md) | A restarted acceptor kept a resumed one's later epochs from being recovered | fixed |
 | [core-82](core-82-ended-disputes-filled-memory.md) | A service could fill an acceptor's memory with disputes that it ended itself | fixed |
-| [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | open |
+| [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | a limit |
 | [core-84](core-84-a-newcomer-ousted-a-crowded-service.md) | A newcomer put the replicas of a crowded credential out of work | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
@@ -409,7 +409,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
 | [guard-4](guard-4-a-printed-key.md) | The commands printed the private key in `KEELWRIGHT_PROFILE` | fixed |
-| [guard-5](guard-5-a-revoked-key-and-a-new-disk.md) | A revoked acceptor's key worked again through a new disk | partly open |
+| [guard-5](guard-5-a-revoked-key-and-a-new-disk.md) | A revoked acceptor's key worked again through a new disk | a limit |
 | [guard-6](guard-6-the-liveness-probe.md) | Anybody who reached the metrics port could fail the liveness probe | fixed |
 | [guard-7](guard-7-an-earlier-ca.md) | Returning to an earlier CA revived its revoked keys | fixed |
 | [guard-8](guard-8-endless-resends.md) | One client could have an acceptor resend to it without end | fixed |
@@ -426,16 +426,16 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [time-6](time-6-an-abort-waited-for-a-stalled-disk.md) | An aborted part kept its locks while its service's disk was stalled | fixed |
 | [time-7](time-7-old-transactions-waited-for-the-archive.md) | Old transactions that were submitted again waited ten seconds | fixed |
 | [time-8](time-8-catching-up-on-slow-disks.md) | Catching up on slow disks took over five seconds | fixed |
-| [time-9](time-9-a-restart-on-very-slow-disks.md) | A restart on very slow disks holds locks for over five seconds | partly open |
+| [time-9](time-9-a-restart-on-very-slow-disks.md) | A restart on very slow disks holds locks for over five seconds | a limit |
 | [time-10](time-10-dead-handshakes-shut-their-host-out.md) | Handshakes left by dead processes shut their host out | fixed |
 | [time-11](time-11-slow-dials-among-silent-acceptors.md) | A restarted service dialled slowly while dozens of acceptors were silent | fixed |
 | [time-12](time-12-lease-too-long.md) | Unprepared work held its locks for over three seconds | fixed |
 | [time-13](time-13-a-moments-silence-was-called-an-outage.md) | A moment's silence under overload was called an outage | fixed |
-| [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | open |
+| [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | a limit |
 | [time-15](time-15-a-slow-service-was-aborted-after-an-outage.md) | A slow service's transactions were aborted for seconds after an outage | fixed |
 | [time-16](time-16-a-slow-service-never-committed-on-long-links.md) | A slow service never committed on long links | fixed |
 | [time-17](time-17-a-live-coordinator-was-taken-for-dead.md) | On slow disks, a live coordinator's transactions were aborted as abandoned | fixed |
-| [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | partly open |
+| [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | a limit |
 | [time-19](time-19-a-call-whose-context-ends-at-once.md) | A call whose context ends within 200 ms can be refused with a majority up | fixed |
 | [time-20](time-20-the-lab-lost-a-lifes-syncs.md) | The lab lost the count of a dead machine's syncs | fixed |
 | [time-22](time-22-sent-back-for-ever.md) | A saved transaction could be sent back until after five seconds | fixed |
@@ -449,7 +449,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [time-61](time-61-a-restarted-service-was-pressed-in-vain.md) | A service that had restarted was pressed for its direct vote in vain | fixed |
 | [time-200](time-200-one-slow-answer-prolonged-a-wait.md) | One slow answer made locks wait for seconds on a frozen disk | fixed |
 | [time-201](time-201-a-forgotten-part-barred-force.md) | A part that another service had forgotten could be neither decided nor forced | fixed |
-| [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | partly open |
+| [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | the price of an odd group |
 | [check-41](check-41-a-refusal-blames-a-majority-that-is-up.md) | A refusal blames a majority that is up, if none of it knows the id's epoch | fixed |
 | [check-46](check-46-await-waits-like-a-lookup.md) | `Await` waits for a missing acceptor, though its client was told *committed* | fixed |
 | [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
@@ -462,7 +462,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
 | [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was late beside a very long snapshot | fixed |
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
-| [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | partly open |
+| [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | the price of an odd group |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
 | [record-25](record-25-a-hung-disk-beside-a-low-one.md) | While one acceptor's disk hung, another's that was nearly full went on filling | fixed |
 | [record-20](record-20-a-stall-beside-a-low-disk.md) | While one disk was nearly full, a moment's stall of another acceptor had transactions refused | fixed |
@@ -472,21 +472,21 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | fixed |
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | partly open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
-| [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | partly open |
+| [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | the price of an odd group |
 | [core-92](core-92-an-unmet-service-was-no-witness.md) | An acceptor that has not met a service tells its abort without a witness | fixed |
 | [core-120](core-120-an-early-lookup-ended-the-doubt.md) | A lookup that had no answer let a replaced machine split a transaction | fixed |
 | [core-121](core-121-one-replica-held-up-a-presumed-abort.md) | One replica that could not answer kept other services' locks | fixed |
 | [core-122](core-122-a-presumed-abort-had-one-witness.md) | Only the first service could be the witness of a presumed abort | fixed |
-| [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit holds up a majority that has none | open |
+| [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit holds up a majority that has none | the price of an odd group |
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
-| [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | open |
+| [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | the price of an odd group |
 | [core-170](core-170-an-abort-overtook-a-replacement.md) | An abort that overtook the news of a replacement could be changed | fixed |
 | [core-171](core-171-a-dropped-mark-looks-like-a-fork.md) | A restored store was taken for a fork, once a board had dropped an old mark | fixed |
 | [core-180](core-180-a-repeated-abort-undid-the-look.md) | A busy store never discarded two parts of one transaction | fixed |
 | [core-181](core-181-an-outbid-commit-kept-locks.md) | A commit that had been outbid kept locks after a replacement | partly open |
-| [core-200](core-200-a-slow-stores-backlog-of-aborts.md) | A slow store is late with a backlog of aborts after a replacement | open |
+| [core-200](core-200-a-slow-stores-backlog-of-aborts.md) | A slow store is late with a backlog of aborts after a replacement | a limit |
 | [core-201](core-201-an-old-read-beside-a-forgotten-part.md) | A part was discarded on an old read, once the store had forgotten the other | fixed |
 | [core-202](core-202-a-vague-answer-undid-the-look.md) | After one vague answer, a busy store still never discarded two parts | fixed |
 | [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |

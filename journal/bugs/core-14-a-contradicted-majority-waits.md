@@ -1,6 +1,6 @@
 # core-14. A bare majority waits if a service contradicts it
 
-**Partly open.** It is the cost of [core-1](core-1-a-restored-store-undid-a-saved-commit.md)'s fix, and a miss against P4.
+**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). `TestABallot0ThatARestoredStoreHasSplitWaitsOnlyForTheMissingAcceptor` has replaced the marked test below, and passes. It is the cost of [core-1](core-1-a-restored-store-undid-a-saved-commit.md)'s fix, and a miss against P4.
 
 **How it shows.** One acceptor is away, and a restored store vetoes a commit. The other service keeps its locks until that acceptor is back. A lie or an old disk can do the same. No outcome changes.
 

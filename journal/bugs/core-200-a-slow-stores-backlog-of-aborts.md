@@ -1,6 +1,6 @@
 # core-200. A slow store is late with a backlog of aborts after a replacement
 
-**Open.** It is a miss against P4. No outcome changes.
+**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). Its test now stops at the bound, and has no mark. It is a miss against P4. No outcome changes.
 
 **How it showed.** A machine was replaced while a store was down that held 128 parts of transactions that had to abort. The store took 10 ms for each call, one at a time. Its last lock went after 5.9 s. With 100 parts it took 4.8 s.
 

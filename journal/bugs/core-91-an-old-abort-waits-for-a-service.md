@@ -1,6 +1,6 @@
 # core-91. After a replacement, the answer about an earlier abort waits for a service that is down
 
-**Partly open.**
+**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). `TestALookupOfAnAbortThatNoStoreHasHeardOfWaitsOnlyForItsFirstService` has replaced the marked test below, and passes.
 
 **How it showed.** In a review of 9e38baea. Both services had discarded their parts and gone down, and then a machine was replaced. With every acceptor up, a lookup got no answer.
 [O14](../../docs/internals/promises.md) promises that each such wait ends when all acceptors can talk. No answer is wrong, and no lock waits.

@@ -1,6 +1,6 @@
 # guard-5. A revoked acceptor's key worked again through a new disk
 
-**Partly open.** It remains if the acceptor rejoins with a profile from before the revocation.
+**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). Its test now stops at the bound, and has no mark. It remains if the acceptor rejoins with a profile from before the revocation.
 
 **How it showed.** An acceptor rejoined with an empty disk, and met the thief first. It passed on the thief's claim that another had been replaced, and that one stopped for good.
 

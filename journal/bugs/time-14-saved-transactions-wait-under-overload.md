@@ -1,6 +1,6 @@
 # time-14. Saved transactions wait without bound under overload
 
-**Open.** No fix exists while an acceptor is away. With all of them up, as in the test, the only one breaks another promise.
+**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). Its test now stops at the bound, and has no mark. No fix exists while an acceptor is away. With all of them up, as in the test, the only one breaks another promise.
 
 **How it shows.** For eight seconds, three times as many saved transactions are submitted as the acceptors can decide. A call then waits for over 20 s. The excess waits unsent in the client, and holds no lock.
 
