@@ -404,7 +404,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [lang-93](lang-93-an-agent-outlived-its-service.md) | An agent ran on after its PostgreSQL store had been turned away | fixed |
 | [lang-200](lang-200-prisma-merged-lookups.md) | Prisma merged two transactions' lookups into one of them | fixed |
 | [lang-201](lang-201-knex-on-its-own-connection.md) | Knex on its own connection committed outside the transaction | fixed |
-| [lang-250](lang-250-harmless-statements-end-the-work.md) | Through the agent, two harmless statements abort the transaction | open |
+| [lang-250](lang-250-harmless-statements-end-the-work.md) | Through the agent, two harmless statements abort the transaction | fixed |
 | [guard-1](guard-1-large-replies.md) | One client could exhaust a service's memory, and cut it off | fixed |
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |

@@ -54,7 +54,7 @@ func (l *loan) join(t *testing.T, store *postgres.Store, statements ...string) (
 	t.Cleanup(work.Discard)
 	guest, err := postgres.NewGuest(t.Context(), nil, work)
 	for i := 0; i < len(statements) && err == nil; i++ {
-		_, err = guest.Do(statements[i], nil, l.Status, func(ctx context.Context) error {
+		_, err = guest.Do(statements[i], nil, l.Status, func(ctx context.Context, _ bool) error {
 			_, err := l.Run(ctx, statements[i])
 			return err
 		})

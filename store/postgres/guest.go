@@ -68,7 +68,8 @@ func (g *Guest) begin(isolation string, readOnly bool) error {
 }
 
 // Do carries out BEGIN, COMMIT or ROLLBACK, and returns its tag. For any other statement it calls run, in its turn.
-func (g *Guest) Do(query string, args []any, status func() byte, run func(context.Context) error) (tag string, err error) {
+// A run that is final will be neither undone nor repeated if it succeeds, unless all of the work fails.
+func (g *Guest) Do(query string, args []any, status func() byte, run func(ctx context.Context, final bool) error) (tag string, err error) {
 	if match := beginsTx.FindStringSubmatch(query); match != nil {
 		if tag = "BEGIN"; match[1] != "" {
 			tag = "START TRANSACTION"
@@ -95,7 +96,7 @@ func (g *Guest) Do(query string, args []any, status func() byte, run func(contex
 	}
 	return "", g.guest.Run(query, func(ctx context.Context, _ *sql.Conn) error {
 		defer func() { g.failed = status() == 'E' }()
-		return run(ctx)
+		return run(ctx, !g.guest.IsBeside())
 	}, args...)
 }
 

@@ -63,7 +63,7 @@ func (l *link) onLoan(m *stream.Message) {
 }
 
 // use runs something on the connection, which it takes from the pool the first time, and tells the agent how that went.
-func (l *loan) use(run func(context.Context, *pgx.Conn) ([]string, error)) {
+func (l *loan) use(run func(context.Context, *pgx.Conn) ([]string, error)) (succeeded bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ran, err := &stream.Request{Op: "ran", Loan: l.number}, l.ctx.Err()
@@ -83,6 +83,7 @@ func (l *loan) use(run func(context.Context, *pgx.Conn) ([]string, error)) {
 		ran.Error = &stream.Error{Reason: err.Error()}
 	}
 	l.link.out.Send(ran)
+	return ran.Succeeded()
 }
 
 func (l *loan) giveBack(broken bool) {
@@ -127,11 +128,15 @@ func (c *Conn) Query(sql string, args ...any) (tag string, values []string, err 
 		if lent == nil {
 			return // it has been given up, and the reply will say so
 		}
-		go lent.use(func(ctx context.Context, conn *pgx.Conn) ([]string, error) {
-			tag, values, err := Text(ctx, conn, sql, args...)
-			last.Store(&outcome{tag, values})
-			return nil, err
-		})
+		go func() {
+			if lent.use(func(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+				tag, values, err := Text(ctx, conn, sql, args...)
+				last.Store(&outcome{tag, values})
+				return nil, err
+			}) && event.Final {
+				l.deliver(&stream.Message{ID: event.ID, State: event.State})
+			}
+		}()
 	})
 	if err != nil {
 		return "", nil, err

@@ -53,24 +53,28 @@ func (l *link) read(onHandle func(*stream.Message)) {
 		switch m.Event {
 		case "handle":
 			go onHandle(m)
-			continue
 		case "sql", "return":
 			l.onLoan(m)
-			continue
+		default:
+			l.deliver(m)
 		}
-		l.mu.Lock()
-		w := l.waiting[m.ID]
-		if m.Event == "" {
-			delete(l.waiting, m.ID)
-		}
-		l.mu.Unlock()
-		switch {
-		case w == nil: // an event that a library may ignore
-		case m.Event == "":
-			w.reply <- m
-		case w.onEvent != nil:
-			w.onEvent(m)
-		}
+	}
+}
+
+// deliver takes a request's event or reply.
+func (l *link) deliver(m *stream.Message) {
+	l.mu.Lock()
+	w := l.waiting[m.ID]
+	if m.Event == "" {
+		delete(l.waiting, m.ID)
+	}
+	l.mu.Unlock()
+	switch {
+	case w == nil: // an event that a library may ignore
+	case m.Event == "":
+		w.reply <- m
+	case w.onEvent != nil:
+		w.onEvent(m)
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *connection) join(r *Request) *Error {
 			return
 		}
 		s := c.scopes.add(ctx, c, joinedRequest, c.enlist(ctx))
-		c.reply(r, &Message{Scope: s.token, Service: call.Service(), Client: keelwright.ClientName(ctx)})
+		c.reply(r, &Message{Scope: s.token, Loan: call.Work().(*work).loanNumber(), Service: call.Service(), Client: keelwright.ClientName(ctx)})
 		end := c.await(s, limit.Done())
 		receipts, _ := call.End(end.err) // they carry any error to the caller
 		if end.request != nil {
@@ -74,8 +74,8 @@ type outgoing struct {
 }
 
 // call gives the headers for an HTTP call. From now on the try cannot commit without that call's receipts.
-func (s *scope) call(r *Request) *Message {
-	if err := checkRequestLine(r); err != nil {
+func (s *scope) call(r *pending) *Message {
+	if err := checkRequestLine(r.Request); err != nil {
 		return &Message{Error: err}
 	}
 	if s.kind == payloadHandler {
@@ -83,7 +83,7 @@ func (s *scope) call(r *Request) *Message {
 	}
 	caller := keelwright.From(s.ctx)
 	done := caller.Calling()
-	ticket, err := caller.Ticket(r.Service, r.Request)
+	ticket, err := caller.Ticket(r.Service, r.Request.Request)
 	if err != nil {
 		done(nil, err)
 		return &Message{Error: callError(r.Service, err)}
@@ -95,7 +95,7 @@ func (s *scope) call(r *Request) *Message {
 }
 
 // called takes what came of sending a call.
-func (s *scope) called(r *Request) *Message {
+func (s *scope) called(r *pending) *Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r.Call == 0 || r.Call > uint64(len(s.calls)) || s.calls[r.Call-1].done == nil {

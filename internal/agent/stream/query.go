@@ -29,7 +29,7 @@ func (g *guest) state() string {
 }
 
 // borrow says which loan the scope's statements will run on.
-func (s *scope) borrow(*Request) *Message {
+func (s *scope) borrow(*pending) *Message {
 	_, _, w, err := s.enterLent()
 	if err != nil {
 		return &Message{Error: s.databaseError(err)}
@@ -46,7 +46,7 @@ func (s *scope) enterLent() (context.Context, *keelwright.Call, *work, error) {
 }
 
 // query gives one of the application's statements its turn on the borrowed connection.
-func (s *scope) query(r *Request) *Message {
+func (s *scope) query(r *pending) *Message {
 	found, _ := s.guests.LoadOrStore(r.Conn, new(guest))
 	g := found.(*guest)
 	g.Lock()
@@ -58,7 +58,7 @@ func (s *scope) query(r *Request) *Message {
 	return &Message{State: g.state(), Text: tag}
 }
 
-func (s *scope) runQuery(g *guest, r *Request) (tag string, err error) {
+func (s *scope) runQuery(g *guest, r *pending) (tag string, err error) {
 	ctx, call, w, err := s.enterLent()
 	if err != nil {
 		return "", err
@@ -79,8 +79,16 @@ func (s *scope) runQuery(g *guest, r *Request) (tag string, err error) {
 	for i, text := range r.Strings {
 		args[i] = text
 	}
-	return g.Do(r.Text, args, w.loan.Status, func(ctx context.Context) error {
-		_, err := w.loan.exchange(ctx, &Message{ID: r.ID, Event: "run", Loan: w.loan.number})
+	return g.Do(r.Text, args, w.loan.Status, func(ctx context.Context, final bool) error {
+		run := &Message{ID: r.ID, Event: "run", Loan: w.loan.number, Final: final}
+		if final {
+			if run.State = "I"; g.InTransaction() {
+				run.State = "T"
+			}
+			r.mayGoOn()
+			w.loan.finalRun.Store(r)
+		}
+		_, err := w.loan.exchange(ctx, run)
 		return err
 	})
 }

@@ -59,6 +59,13 @@ func (s *store) begin(ctx context.Context, service string, info keelwright.WorkI
 	return w, nil
 }
 
+func (w *work) loanNumber() uint64 {
+	if w.loan == nil {
+		return 0
+	}
+	return w.loan.number
+}
+
 // CheckCaller is asked by [keelwright.Service.Join]. A call that it turns away leaves no trace, and may be sent again.
 func (w *work) CheckCaller(ctx context.Context) error {
 	switch {
@@ -106,7 +113,7 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	s := c.scopes.add(ctx, c, payloadHandler, func() (context.Context, *keelwright.Call, *work, error) {
 		return ctx, keelwright.CallFrom(ctx), w, nil
 	})
-	c.send(&Message{Event: "handle", Scope: s.token, Service: req.Service, Payload: req.Payload,
+	c.send(&Message{Event: "handle", Scope: s.token, Loan: w.loanNumber(), Service: req.Service, Payload: req.Payload,
 		Tx: idText(req.Tx), Client: keelwright.ClientName(ctx), Trace: TraceOf(ctx)})
 	end := c.await(s, giveUp)
 	if end.err != nil {

@@ -90,7 +90,7 @@ export class JoinedClient extends EventEmitter {
     let failure: { code?: string } | undefined;
     const onRun = (event: Message) => {
       const loan = link.loans?.get(event);
-      loan?.run(async (client) => {
+      loan?.run(event, async (client) => {
         const send = () => (client.query as QueryMethod)(...query.args);
         failure = undefined;
         try {

@@ -267,8 +267,9 @@ class Guest:
         with scope.asking():
             messages = scope.link.request_async(request) if loan.loop else scope.link.request(request)
             while (message := await settled(messages.get())) and "event" in message:
-                if message["event"] == "run":
-                    loan.ran(raised := await self._run(run))
+                if message["event"] == "run" and loan.ran(raised := await self._run(run)) and message.get("final"):
+                    scope.link.forget(message["id"])
+                    break
         if message and "state" in message:
             self.status = _STATUSES[message["state"]]
         reply = _checked(scope, message, raised)

@@ -177,13 +177,14 @@ class Loan:
             cells = (result.get_value(row, column) for row in range(result.ntuples) for column in range(result.nfields))
             values += (bytes(cell or b"").decode(encoding, "replace") for cell in cells)
 
-    def ran(self, error: Exception | None, strings: list[str] | None = None) -> None:
-        """Tells the agent what the server made of a statement. An error of the driver's own is none of its business."""
+    def ran(self, error: Exception | None, strings: list[str] | None = None) -> bool:
+        """Tells the agent what the server made of a statement, and returns whether that was a success. An error of the driver's own is none of its business."""
         state = None if self.over else STATES.get(self.conn.pgconn.transaction_status)
         cause = getattr(error, "sqlstate", None) or (None if state else LOST)
         failure = cause and {"cause": cause, "reason": describe(error) if error else "the connection was lost"}
         notified, self._notified = self._notified, False
         self._link.send({"op": "ran", "loan": self.number, "state": state, "strings": strings, "error": failure, "notified": notified})
+        return state == "T" and not failure
 
 
 async def _set_autocommit(conn: Any, value: bool) -> None:

@@ -1,5 +1,6 @@
 package io.github.keelwright;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.lang.System.Logger.Level;
@@ -79,13 +80,17 @@ final class Loan {
   }
 
   /** Runs one of the application's statements, whose turn has come. The statement is null if the driver makes its own. */
-  <T> T run(Statement statement, Scope.Body<T, SQLException> call) throws SQLException {
+  <T> T run(JsonNode event, Statement statement, Scope.Body<T, SQLException> call) throws SQLException {
     ObjectNode ran = Link.message("ran");
-    return report(ran, () -> {
+    T value = report(ran, () -> {
       T result = call.call();
       ran.put("notified", statement != null && notified(statement));
       return result;
     });
+    if (event.path("final").asBoolean() && ran.path("state").asText().equals("T")) {
+      link.answerWith(event);
+    }
+    return value;
   }
 
   private static boolean notified(Statement statement) throws SQLException {

@@ -23,14 +23,18 @@ final class Turns {
 
   Turns(Scope scope) throws SQLException {
     this.scope = scope;
+    loan = scope.link.loan(scope.loan == 0 || scope.hasEnded() ? borrow() : scope.loan);
+    if (loan == null) {
+      throw Loan.ended();
+    }
+  }
+
+  private long borrow() throws SQLException {
     JsonNode reply = request(Link.message("borrow"), event -> {});
     if (reply.has("error")) {
       throw errorIn(reply);
     }
-    loan = scope.link.loan(reply.path("loan").asLong());
-    if (loan == null) {
-      throw Loan.ended();
-    }
+    return reply.path("loan").asLong();
   }
 
   boolean inTransaction() {
@@ -57,7 +61,7 @@ final class Turns {
     JsonNode reply = request(query, event -> {
       try {
         last.failure = null;
-        last.result = loan.run(statement, call);
+        last.result = loan.run(event, statement, call);
       } catch (SQLException | RuntimeException e) {
         last.failure = e;
       }
