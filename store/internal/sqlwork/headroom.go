@@ -22,7 +22,7 @@ import (
 // count. So one that floods makes only itself wait, and its excess goes to the others as its leases end.
 //
 // A wait helps with a burst. Under overload it only makes every transaction keep its caller's thread, and its connections at other
-// services, for that much longer, so that those pools fill too. So once a call has waited in vain, those of its credential hardly wait for a while.
+// services, for that much longer, so that those pools fill too. So once calls wait in vain, in a crowd or for long, those of their credential hardly wait for a while.
 // New transactions are then turned away by their priority, which is the same at every service. If each service turned away
 // different ones, most of the work that was let in would be for transactions that abort.
 type Headroom struct {
@@ -32,12 +32,15 @@ type Headroom struct {
 
 	mu       sync.Mutex
 	open     int
+	waiting  int
 	accounts map[string]*account // of the credentials that have work, or are waiting
 }
 
 type account struct {
 	open, waiting int
 	first, later  chan struct{} // each kind of call goes through one at a time, in order
+
+	firstVain, lastVain time.Time // of the latest run of waits in vain
 
 	overloaded time.Time     // until when its calls wait only briefly
 	spell      time.Duration // for how long that was last so
@@ -52,6 +55,9 @@ const (
 
 	// briefWait is how long any call waits under overload.
 	briefWait = 20 * time.Millisecond
+
+	// Fewer callers than crowd, who have waited in vain for less than lasting, have more likely met a stall than an overload.
+	crowd, lasting = 24, 2 * time.Second
 
 	// Refusals do not prolong a spell of overload, or callers who ask again at once would never let it end.
 	// But one that soon follows another is twice as long.
@@ -135,6 +141,8 @@ func (h *Headroom) noteNoRoom(a *account, waitedLong bool) {
 	case since < 0 || !waitedLong:
 		a.wanted = max(a.wanted*(1-wantedStep), leastWanted)
 		return
+	case !a.noteVain() && h.waiting < crowd:
+		return
 	case since < 2*minSpell:
 		a.spell = min(2*a.spell, maxSpell)
 	default:
@@ -142,6 +150,15 @@ func (h *Headroom) noteNoRoom(a *account, waitedLong bool) {
 	}
 	close(a.turnAway)
 	a.overloaded, a.turnAway = time.Now().Add(a.spell), make(chan struct{})
+}
+
+// noteVain reports whether waits have been in vain for a lasting time.
+func (a *account) noteVain() bool {
+	if time.Since(a.lastVain) > minSpell {
+		a.firstVain = time.Now()
+	}
+	a.lastVain = time.Now()
+	return time.Since(a.firstVain) >= lasting
 }
 
 // admit counts new work as open, if it fits.
@@ -173,7 +190,7 @@ func (h *Headroom) change(client string, open, waiting int) *account {
 		a = &account{first: make(chan struct{}, 1), later: make(chan struct{}, 1), turnAway: make(chan struct{})}
 		h.accounts[client] = a
 	}
-	h.open += open
+	h.open, h.waiting = h.open+open, h.waiting+waiting
 	if a.open, a.waiting = a.open+open, a.waiting+waiting; a.open+a.waiting == 0 {
 		delete(h.accounts, client)
 	}

@@ -160,24 +160,26 @@ func TestUnderOverloadTheExcessIsRefusedAtOnceAndByEveryService(t *testing.T) {
 	})
 }
 
-func TestCallersWhoAskAgainAtOnceDoNotProlongAnOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := NewHeadroom(4, headroomWait, nil)
-		var callers sync.WaitGroup
-		began := time.Now()
-		for range 30 {
-			callers.Go(func() {
-				for time.Since(began) < 5*time.Second {
-					if _, leave, ok := h.Await(t.Context(), keelwright.WorkInfo{}); ok {
-						time.Sleep(max(10*time.Millisecond, time.Second-time.Since(began))) // the database stalls for the first second
-						leave()
-					} else if after := time.Since(began); after > 2*time.Second {
-						t.Errorf("a call was turned away after %v", after)
-						return
+// The database stalls for the first second, and each caller asks again as soon as it has its answer.
+func TestAStallDoesNotBecomeALastingOverload(t *testing.T) {
+	for number, refusedUntil := range map[int]time.Duration{16: time.Second, 60: 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			h, began := NewHeadroom(4, headroomWait, nil), time.Now()
+			var callers sync.WaitGroup
+			for range number {
+				callers.Go(func() {
+					for time.Since(began) < 5*time.Second {
+						if _, leave, ok := h.Await(t.Context(), keelwright.WorkInfo{}); ok {
+							time.Sleep(max(10*time.Millisecond, time.Second-time.Since(began)))
+							leave()
+						} else if after := time.Since(began); after > refusedUntil {
+							t.Errorf("one of %d callers was turned away after %v", number, after)
+							return
+						}
 					}
-				}
-			})
-		}
-		callers.Wait()
-	})
+				})
+			}
+			callers.Wait()
+		})
+	}
 }
