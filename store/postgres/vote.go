@@ -120,7 +120,7 @@ func (w *work) hold(ctx context.Context, req keelwright.Request) error {
 		return err
 	}
 	w.isTidy = true
-	return w.store.confirmHeld(ctx, p) // which takes nothing on the library's word
+	return w.store.findPrepared(ctx, p.name)
 }
 
 func (w *work) preparation(part keelwright.Part, name string) preparation {
