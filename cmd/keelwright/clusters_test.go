@@ -88,6 +88,7 @@ func TestAPartInAStoreThatNamesNoClusterNeedsAnOperatorsWord(t *testing.T) {
 	s := newShell(t)
 	s.found(1)
 	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.eventually("status -p c/admin.toml", "1 of 1") // or the test can end before the acceptor handles signals
 	db := openEmptyStore(t)
 	if err := db.Prepare(s.ctx, keelwright.Request{Part: keelwright.Part{Tx: keelwright.ID{1}, Service: "yard"}}); err != nil {
 		t.Fatal(err)

@@ -88,13 +88,11 @@ func TestNoCommandPrintsTheKeyInTheProfileVariable(t *testing.T) {
 	s := newShell(t)
 	s.found(1)
 	for line, profile := range map[string]string{
-		"status":                               "c/admin.toml",
-		"status --help":                        "c/admin.toml",
-		"console":                              "c/admin.toml",
-		"init c --acceptors a:1@x,b:1@x,c:1@y": `losing the zone "x"`,
-		"init c --acceptors a:1@x,b:1@y,c:1@y,d:1@z": `losing the zone "y"`,
-		"serve":        "c/acceptor-0/acceptor.toml",
-		"serve --help": "c/acceptor-0/acceptor.toml",
+		"status":        "c/admin.toml",
+		"status --help": "c/admin.toml",
+		"console":       "c/admin.toml",
+		"serve":         "c/acceptor-0/acceptor.toml",
+		"serve --help":  "c/acceptor-0/acceptor.toml",
 	} {
 		text := string(must(os.ReadFile(filepath.Join(s.dir, profile))))
 		_, key, _ := strings.Cut(text, "-----BEGIN PRIVATE KEY-----\n")
