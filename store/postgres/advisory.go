@@ -1,8 +1,11 @@
 package postgres
 
 import (
+	"context"
 	"errors"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -25,20 +28,85 @@ const (
 	hasSessionLock = `(SELECT ` + hadSessionLock + ` FROM (SELECT ` + countAdvisory + ` OFFSET 0) AS locks (had))`
 )
 
-// surveyLocks fails if this session has such a lock, and otherwise gives the list of a [survey].
-var surveyLocks = `SELECT list, ` + refuseIf(hadSessionLock, foundSessionLock) + ` FROM (
+// surveyLocks fails if this session has such a lock, and otherwise gives the list of a [survey] and the microseconds that it took.
+var surveyLocks = `SELECT list, (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp() - pg_catalog.statement_timestamp()) * 1e6)::pg_catalog.int8,
+	` + refuseIf(hadSessionLock, foundSessionLock) + ` FROM (
 	SELECT pg_catalog.string_agg(pg_catalog.concat('(', pid, ' ', key, ')'), '') FILTER (WHERE n = 1), pg_catalog.max(n) FILTER (WHERE pid = pg_catalog.pg_backend_pid())
 	FROM (SELECT pid, pg_catalog.min(objid), pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid IS NOT NULL GROUP BY pid) AS holders (pid, key, n)
 ) AS survey (list, had)`
 
 // A survey lists the sessions that had only one advisory lock. Each has its lock's key, since a process id alone could be another server's.
 type survey struct {
-	asked time.Time
-	list  string
+	asked  time.Time
+	took   time.Duration
+	list   string
+	spared bool // it has saved some vote a survey of its own
 }
 
-// isCleared reports whether the latest survey has found the work with only its own lock, after the last of its statements.
-func (w *work) isCleared() bool {
-	latest := w.store.survey.Load()
-	return latest != nil && latest.asked.After(w.lastUsed) && strings.Contains(latest.list, w.holder)
+const (
+	// If a survey has served several votes, the next begins so many times as long after it as it took.
+	restPerSurvey     = 8
+	longestSurveyRest = 20 * time.Millisecond
+
+	// longestSurveyWait is for one whose vote is stuck. Were it short, the votes of an overloaded server would all make their own.
+	longestSurveyWait = 200 * time.Millisecond
+)
+
+// A surveyor has a store's votes take turns at making surveys. Its zero value is ready.
+type surveyor struct {
+	mu       sync.Mutex
+	latest   survey
+	underWay chan struct{} // is closed when that one ends
+}
+
+// await waits for a survey that finds a holder with one lock after some time. If the caller must make one instead, it
+// returns the function to call afterwards, with the values of surveyLocks or with nil.
+func (s *surveyor) await(ctx context.Context, holder string, since time.Time) (report func(row []string)) {
+	deadline := time.Now().Add(longestSurveyWait)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !s.latest.asked.After(since) && ctx.Err() == nil {
+		underWay, wait := s.underWay, time.Until(deadline)
+		if underWay == nil {
+			wait = min(wait, s.latest.rest())
+		}
+		if wait <= 0 {
+			break
+		}
+		s.mu.Unlock()
+		select {
+		case <-underWay:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+		s.mu.Lock()
+	}
+	if s.latest.asked.After(since) && strings.Contains(s.latest.list, holder) {
+		s.latest.spared = true
+		return nil
+	}
+	return s.begin()
+}
+
+func (s survey) rest() time.Duration {
+	if !s.spared {
+		return 0
+	}
+	return time.Until(s.asked.Add(min(restPerSurvey*s.took, longestSurveyRest)))
+}
+
+func (s *surveyor) begin() (report func(row []string)) {
+	asked, ours := time.Now(), make(chan struct{})
+	s.underWay = ours
+	return func(row []string) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if close(ours); s.underWay == ours {
+			s.underWay = nil
+		}
+		if row != nil && asked.After(s.latest.asked) {
+			micros, _ := strconv.Atoi(row[1]) // at worst there is no rest
+			s.latest = survey{asked: asked, took: time.Duration(micros) * time.Microsecond, list: row[0]}
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -108,6 +107,13 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 // hold prepares the work. PREPARE TRANSACTION ends the application's last database transaction, so it has that one's role and settings.
 func (w *work) hold(ctx context.Context, req keelwright.Request) error {
 	p := w.preparation(req.Part, w.store.name(req))
+	if w.joined {
+		if report := w.store.surveyor.await(ctx, w.holder, w.lastUsed); report != nil {
+			var values []string
+			defer func() { report(values) }()
+			p.before, p.found = p.before.do(surveyLocks), func(row []string) { values = row[2:] } // the check and the exchange give one each
+		}
+	}
 	if w.doubtful && w.crossed || strings.HasSuffix(p.name, rosterInTable) {
 		return w.holdChecked(ctx, p, req.Roster)
 	}
@@ -133,9 +139,6 @@ func (w *work) preparation(part keelwright.Part, name string) preparation {
 	exchange := sql.exchange
 	if !w.joined { // steps are one database transaction, whose locks for the session may end with it
 		exchange += `, pg_advisory_unlock_all()`
-	} else if !w.isCleared() {
-		asked := time.Now()
-		p.before, p.found = p.before.do(surveyLocks), func(row []string) { w.store.survey.Store(&survey{asked, row[1]}) }
 	}
 	p.before = p.before.do(exchange, w.placeholder, key)
 	return p
