@@ -92,8 +92,9 @@ func (e *effect) MayResist() string {
 	if e.Kind == "take" {
 		events, privilege = onUpdate, "UPDATE"
 	}
-	return fmt.Sprintf(`NOT has_table_privilege(%[1]s, '%[2]s') OR EXISTS (SELECT FROM %[3]s AS tree JOIN pg_class c ON c.oid = tree.relid
-		WHERE relhasrules OR relrowsecurity OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND %[5]s AND tgtype & %[4]d <> 0))`,
+	return fmt.Sprintf(`NOT has_table_privilege(%[1]s, '%[2]s') OR EXISTS (SELECT FROM %[3]s AS tree
+		WHERE EXISTS (SELECT FROM pg_class c WHERE c.oid = tree.relid AND (relhasrules OR relrowsecurity) OFFSET 0)
+		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tree.relid AND %[5]s AND tgtype & %[4]d <> 0 OFFSET 0))`,
 		e.regclass(), privilege, treeOf(e.regclass()), events, applicationTrigger)
 }
 
@@ -132,19 +133,21 @@ func (e *effect) reserves() bool {
 
 // Triggered is a condition that holds if the table has a rule, or a trigger of the application's.
 func (e *effect) Triggered() string {
-	return "EXISTS (SELECT FROM " + treeOf(e.regclass()) + ` AS tree JOIN pg_class c ON c.oid = tree.relid
-		WHERE relhasrules OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND ` + applicationTrigger + `))`
+	return "EXISTS (SELECT FROM " + treeOf(e.regclass()) + ` AS tree WHERE (SELECT relhasrules FROM pg_class c WHERE c.oid = tree.relid)
+		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tree.relid AND ` + applicationTrigger + ` OFFSET 0))`
 }
 
 // Referrers returns a FROM and a WHERE for the foreign keys that lead to the table, each as con. Only their triggers are indexed by that table.
 func (e *effect) Referrers() string {
-	return "FROM " + treeOf(e.Root()) + ` AS own JOIN pg_trigger ON tgrelid = own.relid JOIN pg_constraint con ON con.oid = tgconstraint
+	return "FROM " + treeOf(e.Root()) + ` AS own, LATERAL (SELECT tgconstraint FROM pg_trigger WHERE tgrelid = own.relid OFFSET 0) AS own_trigger,
+		LATERAL (SELECT * FROM pg_constraint k WHERE k.oid = own_trigger.tgconstraint OFFSET 0) AS con
 		WHERE con.confrelid = own.relid AND con.conparentid = 0`
 }
 
 // foreignKeys returns a FROM and a WHERE for the table's foreign keys as they are now, each as con.
 func (e *effect) foreignKeys() string {
-	return "FROM " + treeOf(e.Root()) + " AS own JOIN pg_constraint con ON con.conrelid = own.relid WHERE con.contype = 'f' AND con.conparentid = 0"
+	return "FROM " + treeOf(e.Root()) + ` AS own, LATERAL (SELECT * FROM pg_constraint k WHERE k.conrelid = own.relid OFFSET 0) AS con
+		WHERE con.contype = 'f' AND con.conparentid = 0`
 }
 
 // LooseKeys returns the same for those that References and Parents may not cover. More conditions can follow.
