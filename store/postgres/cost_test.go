@@ -44,7 +44,7 @@ func joinTwoStatements(ctx context.Context, via execer, key string) error {
 	return errors.Join(insertErr, updateErr)
 }
 
-// A way is an interface. It runs in Run, unless it has only a payload. The journal has the figures of 28b0bb78, and no limit is above those.
+// A way is an interface. It runs in Run, unless it has only a payload. A part of n statements in one database transaction may take n + 3 round trips.
 var ways = []struct {
 	name    string
 	limit   sqltest.Cost
@@ -52,24 +52,24 @@ var ways = []struct {
 	payload string
 	run     func(ctx context.Context, db *sql.DB, key string) error
 }{
-	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 13, RoundTrips: 4, Flushes: 2}},
-	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 13, RoundTrips: 3, Flushes: 2}},
-	{name: "steps", limit: sqltest.Cost{Statements: 28, RoundTrips: 8, Flushes: 2}, run: func(ctx context.Context, _ *sql.DB, key string) error {
+	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 11, RoundTrips: 4, Flushes: 2}},
+	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 11, RoundTrips: 3, Flushes: 2}},
+	{name: "steps", limit: sqltest.Cost{Statements: 15, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, _ *sql.DB, key string) error {
 		_, insertErr := keelwright.Step(ctx, "yard", []byte("i"+key))
 		_, updateErr := keelwright.Step(ctx, "yard", []byte("u"+key))
 		return errors.Join(insertErr, updateErr)
 	}},
-	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 32, RoundTrips: 10, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 17, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		tx, err := db.BeginTx(ctx, nil)
 		if err != nil {
 			return err
 		}
 		return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
 	}},
-	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 34, RoundTrips: 10, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 21, RoundTrips: 6, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
-	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 46, RoundTrips: 16, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
+	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 34, RoundTrips: 11, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
 		for _, statement := range []string{insertCount, updateCount} {
 			tx, err := db.BeginTx(ctx, nil)
 			if err != nil {
@@ -83,6 +83,17 @@ var ways = []struct {
 	}},
 }
 
+// A telling store says when it has applied a part. To ask the service would add to the cost.
+type telling struct {
+	*postgres.Store
+	applied chan<- keelwright.ID
+}
+
+func (s telling) Commit(ctx context.Context, part keelwright.Part) error {
+	defer func() { s.applied <- part.Tx }()
+	return s.Store.Commit(ctx, part)
+}
+
 const catalogScans = `SELECT sum(seq_scan + idx_scan) FROM pg_stat_sys_tables
 	WHERE relname IN ('pg_trigger', 'pg_constraint', 'pg_policy', 'pg_rewrite', 'pg_attrdef', 'pg_depend')`
 
@@ -94,19 +105,23 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 			scans, parts := outside.Number(catalogScans), int64(0)
 			outside.Cost(func(t *testing.T, dsn string) func(int) {
 				cluster, store := keelwrighttest.New(t), open(t, dsn, twoStatements)
-				service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), store)
+				applied := make(chan keelwright.ID, 1000)
+				service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), telling{store, applied})
 				sqltest.Check(t, err)
 				db, client := store.DB(service), cluster.Client()
 				t.Cleanup(func() { sqltest.Check(t, errors.Join(db.Close(), service.Close())) })
 				cluster.Await("yard")
 				return func(n int) {
 					parts++
+					var result keelwright.Result
 					if key := fmt.Sprint(n); way.run == nil {
-						_, err = client.Commit(t.Context(), keelwright.Op{Service: "yard", Payload: []byte(way.payload + key)})
+						result.ID, err = client.Commit(t.Context(), keelwright.Op{Service: "yard", Payload: []byte(way.payload + key)})
 					} else {
-						_, err = client.Run(t.Context(), func(ctx context.Context) error { return way.run(ctx, db, key) }, keelwright.ReadYourWrites())
+						result, err = client.Run(t.Context(), func(ctx context.Context) error { return way.run(ctx, db, key) })
 					}
 					sqltest.Check(t, err)
+					for <-applied != result.ID {
+					}
 				}
 			}).Within(t, way.limit)
 
