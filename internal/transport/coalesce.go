@@ -17,10 +17,12 @@ type coalescer struct {
 	interval  time.Duration
 	announced bool
 
-	windowEnd time.Duration
-	samples   int
-	excess    time.Duration // the sum of theirs
-	largest   time.Duration // of those
+	windowEnd      time.Duration
+	windows, short int
+	raw            time.Duration
+	samples        int
+	excess         time.Duration // the sum of theirs
+	largest        time.Duration // of those
 }
 
 // observe takes the queueing in a round trip to a thrifty peer, and whether that peer is short of CPU.
@@ -35,23 +37,33 @@ func (g *coalescer) observe(now time.Duration, from *Account, queueing time.Dura
 		return
 	}
 	from.sampledUntil = g.windowEnd
+	if g.raw += min(queueing, maxCoalescing); shortOfCPU {
+		g.short++
+	}
 	if g.samples++; shortOfCPU && accounts >= leastAccountsToCoalesce {
-		excess := min(max(queueing-idleQueueing, 0), maxCoalescing) // a peer that was paused yields seconds
+		excess := min(max(queueing-kIdle, 0), maxCoalescing) // a peer that was paused yields seconds
 		g.excess, g.largest = g.excess+excess, max(g.largest, excess)
 	}
 }
 
 func (g *coalescer) endWindow(now time.Duration) {
-	target := intervalPerQueueing * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
+	target := kGain * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
 	if target > g.interval {
-		g.interval = min(g.interval+(target-g.interval)/8, maxCoalescing)
+		g.interval = min(g.interval+(target-g.interval)/8, kMax)
 	} else { // the queue comes back quickly, and takes long to clear
-		g.interval -= (g.interval - target) / 32
+		g.interval -= (g.interval - target) / kDecay
 	}
 	if g.interval < announceUntil {
 		g.interval = min(g.interval, target)
 	}
-	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
+	if kInterval > 0 {
+		g.interval, g.announced = kInterval, true
+	}
+	if g.windows++; g.samples > 30 && g.windows%4 == 0 {
+		println("COAL", g.interval.Microseconds(), g.raw.Microseconds()/int64(g.samples), 100*g.short/g.samples)
+	}
+	g.raw, g.short = 0, 0
+	g.announced = g.interval > kAnnounce || g.announced && g.interval > announceUntil
 	g.windowEnd, g.samples, g.excess, g.largest = now+coalescingWindow, 0, 0, 0
 }
 
@@ -60,7 +72,18 @@ func (s *session) coalesceUntil() time.Duration {
 	if !s.thrifty || s.out[laneUrgent].lost > 0 || s.probesOwed > 0 || s.out[laneUrgent].backlog >= maxCoalescedBytes {
 		return 0
 	}
-	return min(s.coalescedAt+s.e.coalescer.interval, s.ackAt) // an acknowledgement would wake the peer anyway
+	o, interval := &s.out[laneUrgent], s.e.coalescer.interval
+	if !kHold || s.coalescedAt < 0 {
+		return min(s.coalescedAt+interval, s.ackAt)
+	}
+	due := s.ackAt // an acknowledgement would wake the peer anyway
+	for _, seg := range o.queue[o.head+o.sent:] {
+		if seg.form != formLazy {
+			return min(due, seg.queuedAt+interval)
+		}
+		due = min(due, seg.queuedAt+max(min(interval*kRide, kMaxRide), interval))
+	}
+	return due
 }
 
 // Hasten has what is queued for p leave in the next Flush, even if the Endpoint is coalescing.
@@ -87,6 +110,21 @@ func (e *Endpoint) IsCoalescing(p Peer) bool {
 	return s != nil && s.peerFlags&flagCoalescing != 0
 }
 
+// HeldFor returns the longest for which p may be holding a lazy message back on purpose.
+func (e *Endpoint) HeldFor(p Peer) time.Duration {
+	if e.IsCoalescing(p) && (e.byPeer[p].thrifty || kSpare) && kRide > 1 {
+		return kMaxRide
+	}
+	return 0
+}
+
+// SparesWakeUps reports whether even a client's messages on p's session are better sent lazily: machines are short
+// of CPU, and copies make up for nearly every loss.
+func (e *Endpoint) SparesWakeUps(p Peer) bool {
+	s := e.byPeer[p]
+	return kSpare && s != nil && (e.announcing || s.peerFlags&flagCoalescing != 0) && s.peerFlags&flagCopiesInVain == 0
+}
+
 // stateFlags are those that every frame carries.
 func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
 	if e.shortOfCPU {
@@ -96,7 +134,7 @@ func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
 	if g := &e.coalescer; g.announced && int64(g.windowEnd+announceFor) > until.Load() {
 		until.Store(int64(g.windowEnd + announceFor))
 	}
-	if int64(now) < until.Load() {
+	if e.announcing = int64(now) < until.Load(); e.announcing {
 		flags |= flagCoalescing
 	}
 	if e.listener != nil {
