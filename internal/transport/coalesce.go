@@ -5,24 +5,22 @@ import "time"
 // A machine that runs hundreds of participants can spend all its CPU on waking them. Queues then
 // grow until the participants happen to find several packets at each wake-up, which takes a hundred
 // milliseconds or more. It is far cheaper to batch on purpose. So a listener coalesces its messages for
-// each thrifty session, and sends them no more often than once in an interval. The first after a
-// pause leaves at once, and so does every repair of a loss.
+// each thrifty session: the first waits for an interval, and takes along all that come meanwhile. A lazy
+// one waits several intervals, since no client waits for it. Every repair of a loss leaves at once.
 //
 // It does that while three things are true: its peers have many credentials, they say that their machines
 // are short of CPU, and its round trips to them show a queue. Any one alone may have a cause that coalescing
-// would not cure. journal/gathering.md has the measurements.
+// would not cure. journal/gathering.md and journal/holding.md have the measurements.
 
 // A coalescer chooses a listener's interval. The zero value coalesces nothing.
 type coalescer struct {
 	interval  time.Duration
 	announced bool
 
-	windowEnd      time.Duration
-	windows, short int
-	raw            time.Duration
-	samples        int
-	excess         time.Duration // the sum of theirs
-	largest        time.Duration // of those
+	windowEnd time.Duration
+	samples   int
+	excess    time.Duration // the sum of theirs
+	largest   time.Duration // of those
 }
 
 // observe takes the queueing in a round trip to a thrifty peer, and whether that peer is short of CPU.
@@ -37,51 +35,41 @@ func (g *coalescer) observe(now time.Duration, from *Account, queueing time.Dura
 		return
 	}
 	from.sampledUntil = g.windowEnd
-	if g.raw += min(queueing, maxCoalescing); shortOfCPU {
-		g.short++
-	}
 	if g.samples++; shortOfCPU && accounts >= leastAccountsToCoalesce {
-		excess := min(max(queueing-kIdle, 0), maxCoalescing) // a peer that was paused yields seconds
+		excess := min(max(queueing-idleQueueing, 0), maxCoalescing) // a peer that was paused yields seconds
 		g.excess, g.largest = g.excess+excess, max(g.largest, excess)
 	}
 }
 
 func (g *coalescer) endWindow(now time.Duration) {
-	target := kGain * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
+	if now > g.windowEnd+keepalive { // whatever was busy then has gone
+		*g = coalescer{}
+	}
+	target := intervalPerQueueing * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
 	if target > g.interval {
-		g.interval = min(g.interval+(target-g.interval)/8, kMax)
+		g.interval = min(g.interval+(target-g.interval)/8, maxCoalescing)
 	} else { // the queue comes back quickly, and takes long to clear
-		g.interval -= (g.interval - target) / kDecay
+		g.interval -= (g.interval - target) / 32
 	}
 	if g.interval < announceUntil {
 		g.interval = min(g.interval, target)
 	}
-	if kInterval > 0 {
-		g.interval, g.announced = kInterval, true
-	}
-	if g.windows++; g.samples > 30 && g.windows%4 == 0 {
-		println("COAL", g.interval.Microseconds(), g.raw.Microseconds()/int64(g.samples), 100*g.short/g.samples)
-	}
-	g.raw, g.short = 0, 0
-	g.announced = g.interval > kAnnounce || g.announced && g.interval > announceUntil
+	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
 	g.windowEnd, g.samples, g.excess, g.largest = now+coalescingWindow, 0, 0, 0
 }
 
 // coalesceUntil is when the urgent messages that have yet to be sent may leave.
 func (s *session) coalesceUntil() time.Duration {
-	if !s.thrifty || s.out[laneUrgent].lost > 0 || s.probesOwed > 0 || s.out[laneUrgent].backlog >= maxCoalescedBytes {
-		return 0
-	}
 	o, interval := &s.out[laneUrgent], s.e.coalescer.interval
-	if !kHold || s.coalescedAt < 0 {
-		return min(s.coalescedAt+interval, s.ackAt)
+	if !s.thrifty || s.hastened || o.lost > 0 || s.probesOwed > 0 || o.backlog >= maxCoalescedBytes {
+		return 0
 	}
 	due := s.ackAt // an acknowledgement would wake the peer anyway
 	for _, seg := range o.queue[o.head+o.sent:] {
 		if seg.form != formLazy {
 			return min(due, seg.queuedAt+interval)
 		}
-		due = min(due, seg.queuedAt+max(min(interval*kRide, kMaxRide), interval))
+		due = min(due, seg.queuedAt+max(min(interval*lazyIntervals, maxLazyHold), interval))
 	}
 	return due
 }
@@ -89,11 +77,9 @@ func (s *session) coalesceUntil() time.Duration {
 // Hasten has what is queued for p leave in the next Flush, even if the Endpoint is coalescing.
 func (e *Endpoint) Hasten(p Peer) {
 	if s := e.byPeer[p]; s != nil {
-		s.hasten()
+		s.hastened = true
 	}
 }
-
-func (s *session) hasten() { s.coalescedAt = -maxCoalescing }
 
 // Coalescing returns the longest for which a message to p is now held back on purpose.
 func (e *Endpoint) Coalescing(p Peer) time.Duration {
@@ -110,10 +96,10 @@ func (e *Endpoint) IsCoalescing(p Peer) bool {
 	return s != nil && s.peerFlags&flagCoalescing != 0
 }
 
-// HeldFor returns the longest for which p may be holding a lazy message back on purpose.
+// HeldFor returns about the longest for which p may be holding a lazy message back on purpose.
 func (e *Endpoint) HeldFor(p Peer) time.Duration {
-	if e.IsCoalescing(p) && (e.byPeer[p].thrifty || kSpare) && kRide > 1 {
-		return kMaxRide
+	if e.IsCoalescing(p) {
+		return maxLazyHold
 	}
 	return 0
 }
@@ -122,7 +108,7 @@ func (e *Endpoint) HeldFor(p Peer) time.Duration {
 // of CPU, and copies make up for nearly every loss.
 func (e *Endpoint) SparesWakeUps(p Peer) bool {
 	s := e.byPeer[p]
-	return kSpare && s != nil && (e.announcing || s.peerFlags&flagCoalescing != 0) && s.peerFlags&flagCopiesInVain == 0
+	return s != nil && (e.announcing || s.peerFlags&flagCoalescing != 0) && s.peerFlags&flagCopiesInVain == 0
 }
 
 // stateFlags are those that every frame carries.

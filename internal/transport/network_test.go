@@ -188,7 +188,7 @@ func (h *host) emit(to netip.AddrPort, packet []byte) {
 		h.busyUntil = max(h.busyUntil, leaves) + time.Duration(len(packet))*time.Second/time.Duration(h.bytesPerSecond)
 		leaves = h.busyUntil
 	}
-	for _, delay := range h.link.Fate(nil) {
+	for _, delay := range h.link.FateAt(h.net.now, nil) {
 		h.net.at(leaves+loopback+delay, func() { h.other.receive(packet) })
 	}
 }

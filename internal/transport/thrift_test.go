@@ -19,8 +19,15 @@ func thrifty(t testing.TB, c netfault.Conditions) *network {
 
 func (h *host) sendLazy(msg []byte) { h.SendLazy(h.peer, msg); h.flushAt = h.net.now }
 
-func (n *network) packets() uint64 {
-	return n.dialer.Stats().PacketsSent + n.listener.Stats().PacketsSent
+// countFlights counts the moments at which a host sends. Packets that leave together wake their receiver once.
+func (h *host) countFlights() *int {
+	flights, last := 0, time.Duration(-1)
+	h.onPacket = func([]byte) {
+		if h.net.now != last {
+			flights, last = flights+1, h.net.now
+		}
+	}
+	return &flights
 }
 
 // exchanges has the listener ask, the dialer answer and the listener conclude, as with a prepare, a
@@ -52,12 +59,12 @@ func exchanges(n *network, rate float64, d time.Duration) (waits []time.Duration
 }
 
 func TestAThriftyExchangeSendsLittleButItsMessages(t *testing.T) {
-	for loss, most := range map[float64]float64{0: 3.05, 0.05: 3.8} {
+	for loss, most := range map[float64]float64{0: 3.05, 0.05: 3.3} {
 		n := thrifty(t, netfault.Conditions{Loss: loss})
-		before := n.packets()
+		up, down := n.dialer.countFlights(), n.listener.countFlights()
 		waits := exchanges(n, 50, 200*time.Second)
-		if each := float64(n.packets()-before) / float64(len(waits)); each > most {
-			t.Errorf("with loss %v, three messages took %.2f packets", loss, each)
+		if each := float64(*up+*down) / float64(len(waits)); each > most {
+			t.Errorf("with loss %v, three messages woke a peer %.2f times", loss, each)
 		}
 		late := 0
 		for _, wait := range waits {
@@ -132,7 +139,7 @@ func TestCoalescedMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing
 	const interval = 10 * ms
 	n := thrifty(t, netfault.Conditions{Loss: 0.05})
 	n.listener.Coalesce(interval, time.Hour)
-	before := n.listener.Stats().PacketsSent
+	flights := n.listener.countFlights()
 	var sent []time.Duration
 	got, late := 0, 0
 	n.dialer.onMessage = func([]byte) {
@@ -146,8 +153,8 @@ func TestCoalescedMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing
 		n.listener.send([]byte("prepare"))
 	})
 	n.run(21 * time.Second)
-	if packets := n.listener.Stats().PacketsSent - before; packets > 2600 {
-		t.Errorf("2,000 intervals took %d packets", packets)
+	if *flights > 2100 {
+		t.Errorf("2,000 intervals woke the peer %d times", *flights)
 	}
 	if got != len(sent) || late > got/500 {
 		t.Errorf("%d of %d messages arrived, and %d of them long after their interval", got, len(sent), late)
@@ -163,7 +170,7 @@ func TestWhatCoalescingDoesNotHold(t *testing.T) {
 		held    bool
 	}{
 		"a message soon after another": {func(*network) {}, true},
-		"the first after a pause":      {func(n *network) { n.run(10 * ms) }, false},
+		"the first after a pause":      {func(n *network) { n.run(10 * ms) }, true},
 		"one that is hastened":         {func(n *network) { n.listener.Hasten(n.listener.peer) }, false},
 		"one to a peer that is asking": {func(n *network) { n.dialer.send([]byte("ping")) }, false},
 	} {
@@ -172,7 +179,7 @@ func TestWhatCoalescingDoesNotHold(t *testing.T) {
 			n.listener.Coalesce(10*ms, time.Hour)
 			l := newLedger(t, n.listener)
 			l.send(50)
-			n.await(t, "the first message", ms, l.settled)
+			n.await(t, "the first message", 11*ms, l.settled)
 			c.prepare(n)
 			l.send(50)
 			if n.run(5 * ms); l.settled() == c.held {
@@ -184,6 +191,24 @@ func TestWhatCoalescingDoesNotHold(t *testing.T) {
 			n.await(t, "the second", 6*ms, l.settled)
 		})
 	}
+}
+
+func TestALazyMessageWaitsLongerButLeavesWithAnyOther(t *testing.T) {
+	n := thrifty(t, netfault.Conditions{})
+	n.listener.Coalesce(ms, time.Hour)
+	l := newLedger(t, n.listener)
+	n.listener.sendLazy(l.message(50))
+	if n.run(7 * ms); l.settled() {
+		t.Error("it woke the peer by itself within seven intervals")
+	}
+	if behind := n.listener.Behind(n.now, n.listener.peer); behind > 0 {
+		t.Errorf("the link is %v behind", behind)
+	}
+	n.await(t, "one that is alone", 2*ms, l.settled)
+	n.listener.sendLazy(l.message(50))
+	n.run(2 * ms)
+	l.send(50)
+	n.await(t, "both", 1200*us, l.settled)
 }
 
 // Whether it is short of CPU, and how long its answers take, are both up to a peer.
