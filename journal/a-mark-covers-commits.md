@@ -58,6 +58,8 @@ These are counts, and it was not timed.
 
 - **Listing the direct path's votes.** A gathering that lacks a vote stays until newer ones push it out, so it outlived the operator's word. In seed 3000600380 one store was turned away 811 times.
 - **A record of 4,096 ids** was longer than the codec reads back, so that acceptor could not have started again. Seed 13000600163 found it before it was committed. The size now comes from the codec's limit.
+- **A job that ran on the old server could report after the check,** and vote for a part that the new one lacked. The simulator's first failovers that lose work under a running process showed it for a sync, in 4 runs of 149, and reading then showed it for a prepare and an inquiry.
+  Such a part is now looked for, or votes no (`TestNoVoteRestsOnAServerThatHasGone`).
 - **The embedded store's count replaced its wrapper's,** which switched off the wrapper's protection. Counts now add up.
 
 ## Two limits

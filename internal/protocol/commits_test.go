@@ -289,3 +289,45 @@ func TestNoKeyIsFreeWhileASlowAcceptorMayYetAnswer(t *testing.T) {
 		t.Error("one acceptor holds the keys up for good")
 	}
 }
+
+// The old server has done a job, whose result comes only after the new one has been checked.
+func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
+	t.Parallel()
+	part := nthPart(1)
+	for name, job := range map[string]struct {
+		request protocol.Message
+		result  func(*participant.Participant, protocol.Time)
+	}{
+		"a prepare": {protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}}, func(p *participant.Participant, now protocol.Time) {
+			p.Prepared(now, part, nil)
+		}},
+		"an inquiry": {protocol.Inquiry{ID: part.ID, Service: part.Service}, func(p *participant.Participant, now protocol.Time) {
+			p.Recovered(now, part, protocol.Record{State: protocol.PartHeld}, true)
+		}},
+	} {
+		for _, failsOver := range []bool{false, true} {
+			c := newContest(1, 1)
+			n := c.serveVolume(volume{}, 0)
+			p := n.Machine.(*participant.Participant)
+			c.heal()
+			if c.hand(c.acceptors[0], n, job.request); failsOver {
+				p.FailedOver()
+			}
+			c.heal()
+			job.result(p, c.now)
+			n.step()
+			p.Synced(c.now)
+			voted := false
+			for _, l := range c.links {
+				for _, m := range l.inbox[1] {
+					vote, _ := m.(protocol.Vote)
+					report, _ := m.(protocol.Report)
+					voted = voted || vote.Prepared || report.State == protocol.PartHeld
+				}
+			}
+			if voted == failsOver {
+				t.Errorf("%s: whether the store has failed over is %t, and so is whether it votes prepared", name, voted)
+			}
+		}
+	}
+}

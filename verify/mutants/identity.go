@@ -34,6 +34,15 @@ var identityBugs = []bug{
 	{"superseded-store-called", "An acceptor gives work to a process whose place another has taken.", []edit{
 		{protocol, "own.State != protocol.Serving\n", "own.State < protocol.Serving\n"},
 	}},
+	{"offers-drift-apart", "Offers take one acceptor so far ahead that no generation suits a majority.", []edit{
+		{protocol, "b.Confirmed || b.Generation <= maxStep/2", "true"},
+	}},
+	{"copy-overtakes-a-failover", "A newcomer does not wait for a process that has failed over.", []edit{
+		{protocol, "live[other.former] = !other.suspect", ""},
+	}},
+	{"restart-after-replacement", "One restart after a replacement counts as a blackout.", []edit{
+		{protocol, "s.closedUnrestarted.Has(e.Number) || ", ""},
+	}},
 	{"marks-trimmed", "A checkpoint leaves out the stores' marks.", []edit{
 		{protocol, "bd.saveMarks(bd.allMarks())", ""},
 	}},
@@ -107,6 +116,9 @@ var identityBugs = []bug{
 	}},
 	{"vote-before-the-recheck", "A process votes after a failover, before it has been admitted again.", []edit{
 		{protocol, "!p.inSync && !p.Rechecking() &&", "!p.inSync &&"},
+	}},
+	{"old-server-votes", "A job that ran before a failover, and reports after the check, votes prepared.", []edit{
+		{protocol, "p.failedOverAt = p.Now + 1", ""},
 	}},
 	{"lost-part-voted-for", "A part that a failover has lost before its vote still votes prepared.", []edit{
 		{protocol, "local.state == syncing {", "false {"},

@@ -51,6 +51,9 @@ func (w *world) takeBackups() {
 
 // restoreFault is a restore at any moment, or one that follows a decision while the acceptors are at their weakest.
 func (w *world) restoreFault() fault {
+	if w.claims && !w.uncounted && w.chance(0.4) {
+		return w.lagAndFailOver()
+	}
 	if w.chance(0.5) {
 		return w.restore(pick(w.dice, 0, len(w.backups)-1, w.rand.IntN(len(w.backups))))
 	}
@@ -104,22 +107,48 @@ func (w *world) restore(which int) fault {
 		if w.count(storesRestored); which == 0 {
 			w.count(storesEmptied)
 		}
-		b := w.backups[which].clone()
-		s.wentBack, s.wentBackIn, s.lostACommit = true, s.word, false
-		for part, n := range s.applied {
-			isHeld := func(h hold) bool { return h.Part == part }
-			if n > b.applied[part] && part.ID.Epoch.Number >= b.floors[part.ID.Epoch.Series] && !slices.ContainsFunc(b.held, isHeld) {
-				s.lostACommit = s.lostACommit || s.servedIn > s.word
-			}
-			w.counters[commitsLost] += uint64(max(0, n-b.applied[part]))
-		}
-		for i := range b.held {
-			b.held[i].since = w.now
-		}
-		s.held, s.fence, s.notes, s.floors, s.applied, s.unsynced = b.held, b.fence, b.notes, b.floors, b.applied, nil
+		s.goBackTo(w.backups[which].clone())
 		s.power++
-		s.restoredAfter = len(w.transactions)
 	}}
+}
+
+func (s *store) goBackTo(b backup) {
+	w := s.w
+	s.wentBack, s.wentBackIn, s.lostACommit = true, s.word, false
+	for part, n := range s.applied {
+		isHeld := func(h hold) bool { return h.Part == part }
+		if n > b.applied[part] && part.ID.Epoch.Number >= b.floors[part.ID.Epoch.Series] && !slices.ContainsFunc(b.held, isHeld) {
+			s.lostACommit = s.lostACommit || s.servedIn > s.word
+		}
+		w.counters[commitsLost] += uint64(max(0, n-b.applied[part]))
+	}
+	for i := range b.held {
+		b.held[i].since = w.now
+	}
+	s.held, s.fence, s.notes, s.floors, s.applied, s.unsynced = b.held, b.fence, b.notes, b.floors, b.applied, nil
+	s.restoredAfter = len(w.transactions)
+}
+
+// lagAndFailOver has the first store's standby stall, and promotes it a moment later, while the replicas run.
+func (w *world) lagAndFailOver() fault {
+	s := w.stores[0]
+	standby, restores := s.backUp(), w.counters[storesRestored]
+	w.burst(4)
+	w.after(w.between(ms, 1500*ms), func() {
+		if !w.chaos || restores != w.counters[storesRestored] || slices.ContainsFunc(s.processes, func(p *process) bool { return p.spared }) {
+			return
+		}
+		w.logf("FAULT %v fails over to a standby that lags", s.services)
+		w.count(storesRestored)
+		s.synced += len(s.unsynced) // for the syncs that are under way
+		s.goBackTo(standby)
+		for _, p := range s.replicas {
+			if p.up() {
+				p.machine.FailedOver()
+			}
+		}
+	})
+	return fault{name: "warning"}
 }
 
 // mayHaveLost reports whether a store has been restored since a transaction was known.

@@ -20,7 +20,34 @@ func (p *Participant) CountsFailovers() { p.sharing.counted = true }
 func (p *Participant) FailedOver() {
 	if s := p.sharing; s != nil {
 		s.rechecking, s.renewing, s.changed = true, true, true
+		// What the old server has said, and we have yet to send, waits for the check.
+		p.failedOverAt = p.Now + 1
+		p.unsynced.prepared = append(p.unsynced.prepared, p.syncing.prepared...)
+		p.unsynced.reports = append(p.unsynced.reports, p.syncing.reports...)
+		p.syncing.clear()
+		for i := range p.unsynced.reports {
+			p.unsynced.reports[i].withdrawVote()
+		}
 	}
+}
+
+// withdrawVote keeps a report from saying that a part is held. The inquiry is answered when it is repeated.
+func (f *pendingReport) withdrawVote() {
+	if f.State == protocol.PartHeld {
+		f.askers = 0
+	}
+}
+
+// mayVoteFor follows a Prepare that has succeeded. One that began before a failover may have run on the old server, so
+// its part is looked for, or votes no if the check is over.
+func (p *Participant) mayVoteFor(part *localPart) bool {
+	if part.beganAt >= p.failedOverAt {
+		return true
+	}
+	if s := p.sharing; s.rechecking {
+		s.unchecked, s.changed = append(s.unchecked, part.part()), true
+	}
+	return p.Rechecking()
 }
 
 // Rechecking reports whether the store has failed over, and has yet to show that it lacks nothing.

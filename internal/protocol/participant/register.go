@@ -104,7 +104,7 @@ func (p *Participant) startRecovery(part protocol.Part, job *recoveryJob) {
 func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protocol.Record, ok bool) {
 	p.Now = now
 	job := p.recovering[part]
-	askers, local := job.askers, cmp.Or(job.finished, p.find(part))
+	beganAt, askers, local := job.beganAt, job.askers, cmp.Or(job.finished, p.find(part))
 	if ok && local != nil {
 		local.promised = protocol.Higher(local.promised, r.Register.Promised)
 	}
@@ -133,7 +133,11 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 	p.jobFailed = p.jobFailed || !ok
 	switch vetoing := s != nil && s.state == vetoing; {
 	case ok && (vetoing || askers != 0):
-		p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers, local})
+		report := pendingReport{r, part, askers, local}
+		if beganAt < p.failedOverAt {
+			report.withdrawVote()
+		}
+		p.unsynced.reports = append(p.unsynced.reports, report)
 	case vetoing:
 		p.castNo(s, false) // a "no" that is not final still has the transaction aborted, only later
 	}
