@@ -58,6 +58,8 @@ const (
 	// So is one whose quickest commits take this much longer than twice another member's. It is the longest
 	// for which coalescing holds a message.
 	soleAllowance = 24 * time.Millisecond
+	// That must have lasted for soleGrace. Clients do not all move at once, and services pay for both meanwhile.
+	soleGrace = 400 * time.Millisecond
 )
 
 // Running a store (job.go, host.go).

@@ -118,6 +118,10 @@ type WaitStats struct {
 	waiting atomic.Int32
 	usual   atomic.Int64 // the wait for a commit, as a time.Duration; 0 before the first
 
+	latest     atomic.Int64 // the last such wait
+	observedAt atomic.Int64 // when that ended, since processStart
+	quickAt    atomic.Int64 // when usual was last within soleAllowance
+
 	coalescing  atomic.Bool  // it batches its messages to services, whose machines are short of CPU
 	sinceCommit atomic.Int32 // waits begun since the last commit
 }
@@ -147,10 +151,17 @@ func (r *WaitStats) end(began time.Time, committed bool) {
 	}
 }
 
-// observe notes a wait. A lost update does no harm.
+// observe notes a wait that has just ended. A lost update does no harm.
 func (r *WaitStats) observe(wait time.Duration) {
-	r.usual.Store(int64(flow.FollowQuickest(time.Duration(r.usual.Load()), wait)))
+	now, usual := time.Since(processStart), flow.FollowQuickest(time.Duration(r.usual.Load()), wait)
+	r.latest.Store(int64(wait))
+	r.observedAt.Store(int64(now))
+	if r.usual.Store(int64(usual)); usual <= soleAllowance {
+		r.quickAt.Store(int64(now))
+	}
 }
+
+var processStart = time.Now()
 
 // pick chooses the coordinator of a new transaction: the best member of two groups drawn at random
 // (Mitzenmacher, 2001). The candidates are sorted by group. journal/steering.md has the measurements.
@@ -204,10 +215,11 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 }
 
 // lagsBehind reports whether even the quickest commits at an acceptor are slower than at another of its group, by
-// more than being the one that is busy and coalescing would explain.
+// more than being the one that is busy and coalescing would explain. The other must have been tried well after this
+// one became slow, since a crowded machine or a moment's stall slows them all.
 func (x Candidate) lagsBehind(other Candidate) bool {
-	theirs := time.Duration(other.usual.Load())
-	return x.group() == other.group() && theirs > 0 && time.Duration(x.usual.Load()) > 2*theirs+soleAllowance
+	return x.group() == other.group() && time.Duration(other.observedAt.Load()-x.quickAt.Load()) > soleGrace &&
+		time.Duration(x.usual.Load()) > 2*time.Duration(other.latest.Load())+soleAllowance
 }
 
 // pickRelay chooses the acceptor for a try's steps. It avoids a sole coordinator, which has no time for

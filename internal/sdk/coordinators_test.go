@@ -105,23 +105,39 @@ func TestPick(t *testing.T) {
 
 // To spread over the other members would have every service wake for each of them.
 func TestClientsLeaveASlowSoleCoordinatorTogetherAndComeBack(t *testing.T) {
-	candidates := candidatesOf(1)
-	candidates[0].setCoalescing(true)
-	book := func(bookings int, waitAtFirst time.Duration) (picked [3]int) {
-		for range bookings {
-			i := slices.Index(candidates, pick(candidates))
-			picked[i]++
-			candidates[i].observe([]time.Duration{waitAtFirst, 8 * time.Millisecond, 8 * time.Millisecond}[i])
+	synctest.Test(t, func(t *testing.T) {
+		const quick, slow = 8 * time.Millisecond, 60 * time.Millisecond
+		time.Sleep(time.Until(processStart))
+		candidates := candidatesOf(1)
+		candidates[0].setCoalescing(true)
+		second := func(waits ...time.Duration) (picked [3]int) {
+			for range 10_000 {
+				time.Sleep(100 * time.Microsecond)
+				i := slices.Index(candidates, pick(candidates))
+				picked[i]++
+				candidates[i].observe(waits[i])
+			}
+			return picked
 		}
-		return picked
-	}
-	if picked := book(1000, 60*time.Millisecond); picked[0] > 60 || picked[1] < 900 {
-		t.Errorf("with the first member slow, the three got %v", picked)
-	}
-	book(50_000, 8*time.Millisecond)
-	if picked := book(1000, 8*time.Millisecond); picked[0] < 950 {
-		t.Errorf("after it recovered, the three got %v", picked)
-	}
+		second(quick, quick, quick)
+		for range 2 {
+			if picked := second(slow, slow, slow); picked[0] < 9900 {
+				t.Errorf("with every member slow, the three got %v", picked)
+			}
+		}
+		second(quick, quick, quick)
+		second(slow, quick, quick)
+		second(slow, quick, quick) // the first is enough, unless no transaction happens to try another member
+		if picked := second(slow, quick, quick); picked[1] < 5000 || picked[2] > 100 {
+			t.Errorf("with the first member slow, the three got %v", picked)
+		}
+		for range 4 {
+			second(quick, quick, quick)
+		}
+		if picked := second(quick, quick, quick); picked[0] < 9900 {
+			t.Errorf("after it recovered, the three got %v", picked)
+		}
+	})
 }
 
 func TestPickAnyAvoidsAGroupIfItCan(t *testing.T) {
