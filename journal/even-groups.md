@@ -57,7 +57,7 @@ After a majority has restarted, [silence is not an abort](silence-is-not-an-abor
 ## Checks
 
 - `verify/model/zones` finds 13 configurations safe, and two outcomes in 8 weakened ones.
-- The simulator plays every range of seeds again from 10,000,000,000, with four or six members. In a group of six a second disk is wiped beside the old one. It demands P4 of any majority of sound disks, with no service's help. 2,020 seeds passed, and none has ever failed.
+- The simulator plays every range of seeds again from 10,000,000,000, with four or six members. In a group of six a second disk is wiped beside the old one. It demands P4 of any majority of sound disks, with no service's help. The first 2,020 seeds passed. Of 200 later ones, [one failed](#what-is-left). 240 seeds that change the size passed.
 - `TestRandomSchedules` plays every kind of harm with even groups too.
 - The stories are the `TestAnEvenGroup…` in `internal/protocol`, among them those of check-10 and core-9. They catch the first eight planted bugs in `verify/mutants/even.go`.
 - Odd groups gave the same counters before and after, in 110 seeds.
@@ -109,12 +109,16 @@ The last two rates were more than the cores could hold even before the fault, an
 With exclusive locks a few bookings failed in the three seconds after a killed zone restarted: four conflicts on three PostgreSQL servers, and two bookings after the first second with embedded stores.
 
 In `zone-stays-away` the zone is gone for ten minutes, here with about 470 commits a second meanwhile. From the second minute on the largest acceptor had between 188 and 197 MB of memory, and 85 MB of disk.
-It caught up in 4.3 s, with a retention of one minute, and no booking failed for that.
+It caught up in 4.3 s with a retention of one minute, and in 14.1 s with one of an hour at about 35 commits a second. Once the zone's services had had a second to start, no booking failed.
+As a control, three acceptors froze 207 locks in `zone-dies` at 1,000 a second.
 
 ## What is left
 
 1. The lab's runs above are far below 30,000 a second, and its databases have no zone: a service's replica fails over, and its server does not.
 2. The simulator does not time a majority that includes a silently old disk; only a story does.
 3. A series that only one disk ever knew of can come back on that disk after half the seats have had new ones. It would show as lost epochs, though no transaction was in it. No seed has shown that.
-4. A retirement takes every member of both groups, even where a majority is wide.
-5. Participants still keep registers and vetoes, which an even group hardly uses. A spare does not take a seat by itself.
+4. **A series can name a dead disk for a healthy member.** Seed 10000100140 shows it at `0b6a16fc`. An opener on an old disk opened a series while a member was out of reach, and named the disk that this member had lost twelve seconds before.
+   `seats` counts incarnations and not disks, so peers that saw different restarts of one disk probably did not outvote it. The member abstained in that series. Two more disks were then wiped, which made half, and the group gave up on 64 epochs.
+   No answer was wrong, but a transaction there would have needed an operator. To try: a member tells its disk's identity with each incarnation, and the opener counts those.
+5. A retirement takes every member of both groups, even where a majority is wide.
+6. Participants still keep registers and vetoes, which an even group hardly uses. A spare does not take a seat by itself.
