@@ -84,3 +84,31 @@ The first count of the catalog's mentions was 0 for the prototype, because the p
 The first version kept no headroom in a lent pool, since the agent could not see its size. The audit's scenarios with libraries then committed 4 to 6% of their bookings, and did not recover:
 each pool was full of work that waited for another. Now `hello` gives the size, and loans pass the same `Headroom` as a store's own connections (928b3838).
 The agent's `--connections` would not have done, since its default of 32 is above that of every common pool. JDBC has no way to ask, so in Java the size is an argument.
+
+## Cutting the cost
+
+[An overload](overload-through-the-agent.md) changed the wait for a rollback to a second. `verify/versus` then showed `Commit` in Node at 0.11 of Go's rate, with two thirds of its CPU in the server.
+These are the counts for two statements in one database transaction. The store's own cuts are among them: the first savepoint goes with the opening, and the commit and the fence with the prepare.
+
+| | before | after |
+| --- | --: | --: |
+| messages to Python or Java, for a payload | 14 | 8 |
+| statements | 30 | 24 |
+| round trips to the server | 10 | 6 |
+
+The six are the opening, the two statements, the prepare, the agent's look for that, and the commit. Separate statements take a seventh, between them.
+
+| change | saves, for that part |
+| --- | --- |
+| A scope is told its loan as it begins. | one exchange with the library |
+| A final run that succeeds gets no reply. | a wait for the agent after each statement |
+| The store's statements stay prepared, by `PREPARE` and `EXECUTE`. | parsing and planning the vote |
+| A session is looked for once in two seconds. | a round trip that copies the server's table of sessions |
+| The vote looks only for its prepared transaction. | three statements of an inspection |
+
+They were timed only together. These were argued, and not built:
+
+- **Running a payload's statements with no turn and no savepoint,** as Go's handler does. A handler may catch an error or roll back, and programs rely on that. It could be run again on the careful path, but each library would need the list of plain statements.
+- **Sending `BEGIN` with the first statement,** and `COMMIT` with the end. That would leave 6 messages.
+- **Preparing the opening too.** The agent does not yet know which session it will get, so each new connection would log an error.
+- **Not reading the table of locks as a loan begins.** The store would then release a lock that the application had left on the session.

@@ -14,7 +14,7 @@ import (
 // it runs on a connection that is in that library's process.
 type work struct {
 	keelwright.Work
-	holder *connection // nil if no library was there to take it, which is enough to keep a key
+	holder *connection // nil if the work only reads claims, or no library was there to take it, which is enough to keep a key
 	loan   *loan       // nil if the work is on one of the agent's own connections, and so can have no statements
 
 	queries   sync.RWMutex // each of the application's statements holds this for reading

@@ -17,15 +17,13 @@ type cost struct {
 	flushes                float64
 }
 
-// releasedCost is what the reference library cost at commit 28b0bb78, but for its reads of the catalog. See journal/lending-a-connection.md.
-var releasedCost = cost{statements: 57, roundTrips: 10, flushes: 3}
-
+// journal/lending-a-connection.md says what each round trip is for.
 var costCases = []testCase{
 	{"cost: a part of two statements in one database transaction is cheap", func(t *trial) {
-		t.wantCost(releasedCost, committed(t.add("x"), t.add("y")))
+		t.wantCost(cost{statements: 26, roundTrips: 6, flushes: 2}, committed(t.add("x"), t.add("y")))
 	}},
 	{"cost: a part of two separate statements is cheap", func(t *trial) {
-		t.wantCost(releasedCost, t.add("x"), t.add("y"))
+		t.wantCost(cost{statements: 31, roundTrips: 7, flushes: 2}, t.add("x"), t.add("y"))
 	}},
 }
 

@@ -28,27 +28,23 @@ public final class Versus {
     int connections = Integer.parseInt(System.getenv("CONNECTIONS"));
     DataSource database = keelwright.lend(Database.pool(System.getenv("KEELWRIGHT_TEST_DATABASE"), connections), connections);
     keelwright.serve(keelwright.services().get(0), request -> {
-      try (Connection connection = database.getConnection()) {
-        book(connection, request.text());
-        return new byte[0];
-      }
+      book(database, request.text());
+      return new byte[0];
     });
-    new WebServer(keelwright, socket.getParent(), Integer.parseInt(args[0]), (request, response) -> Scope.join(() -> {
-      try (Connection connection = database.getConnection()) {
-        connection.setAutoCommit(false);
-        book(connection, request.getReader().readLine());
-        connection.commit();
-      }
-    }));
+    new WebServer(keelwright, socket.getParent(), Integer.parseInt(args[0]), (request, response) -> Scope.join(() -> book(database, request.getReader().readLine())));
     keelwright.awaitClose();
   }
 
-  private static void book(Connection connection, String payload) throws SQLException {
+  private static void book(DataSource database, String payload) throws SQLException {
     String[] words = payload.split(" ");
-    if (update(connection, TAKE, words[1]) == 0) {
-      throw new DeclineException("sold out");
+    try (Connection connection = database.getConnection()) {
+      connection.setAutoCommit(false);
+      if (update(connection, TAKE, words[1]) == 0) {
+        throw new DeclineException("sold out");
+      }
+      update(connection, RECORD, words);
+      connection.commit();
     }
-    update(connection, RECORD, words);
   }
 
   private static int update(Connection connection, String sql, String... numbers) throws SQLException {

@@ -1,0 +1,47 @@
+# Overload through the agent
+
+## The problem
+
+Four of the audit's `libraries-…` scenarios had answers up to 18 s late, and committed 12 to 27% of their calls ([lang-12](bugs/lang-12-threaded-python-collapses.md)).
+Most late answers were gunicorn's, so the interpreter's lock got the blame. **That guess was wrong.** gunicorn used under 0.4 of a core. It was only the one server with a bound on its threads,
+so it showed first that *every* application's median call took over 2 s. Three loops kept it so, even long after a fault.
+
+1. **A refusal cost more than a commit.** A try with a key is told that it has failed only once the key has been looked up. That lookup borrowed one of the application's connections, and asked again
+   for a second if there was none. It then ended as *unknown*, and the client tried four more times. A third of all calls ended so.
+2. **An abort closed a connection.** A loan was given up as soon as its context ended, or 50 to 150 ms later. On one server, sessions that had ended had used as much CPU as all the living ones.
+   A new session is slow, so more transactions aborted.
+3. **Every call waited half a second for room,** with its caller's thread and its connections at other services. By Little's law a pool of 12 then holds 24 transactions a second.
+   Whole transactions also counted as under way, so they took the room that is kept for those that are.
+
+## The changes
+
+These are single runs of `libraries-databases`, seed 529013926, on three cores of a busy machine, which is about a threefold overload. Each row includes those above it.
+
+| | late answers | slowest answer, s | unknown | committed |
+| --- | --: | --: | --: | --: |
+| before | 500 | 18.0 | 5,176 | 648 |
+| waits of 20 ms under overload | 502 | 13.6 | 5,753 | 421 |
+| keys and results are read on the agent's own connections | 11 | 3.9 | 1,367 | 563 |
+
+So short waits, which were our first guess, did nothing by themselves. Two more changes went in together. In 30 s with no faults, they took the slowest answer from 4.3 to 2.5 s, and the commits from 463 to 580.
+
+- A library gets a second to finish its statement and roll back, within the lease. The price is that a statement which hangs keeps its locks for that second after an abort.
+- New transactions are refused by their priority, which every service sees alike. Otherwise each service admits different ones, and most of that work aborts.
+
+`TestUnderOverloadTheExcessIsRefusedAtOnceAndByEveryService` has two pools in virtual time, which can hold 100 a second and are offered 300:
+
+| | commits a second | parts that waited over 20 ms |
+| --- | --: | --: |
+| waits of 500 ms | 35 | all |
+| short waits | 40 | 14% |
+| and refusal by priority | 77 | 14% |
+
+The parts that still wait are those between two spells of overload. A spell ends by the clock, since callers who ask again at once would otherwise prolong it for ever.
+
+**The first version, 6efedf32, began a spell at the first wait in vain.** Java's `LoadTest` has 16 callers and a cold pool. They were refused as fast as they could ask, and 23 of 436 committed.
+A spell now takes a crowd of 24, or waits in vain for two seconds.
+
+## What is left
+
+The share that commits is still low on a busy machine: about a third, even between faults, on eight cores at a load average of over 100.
+A part then keeps its connection for about 200 ms, and the pools are the limit. It has not been measured on a quiet machine.
