@@ -18,6 +18,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [lost-context](lost-context.md): Why the lent pool refuses code that cannot say whose it is, in Python and Node.
 - [real-session](real-session.md): Joined SQL runs on the real PostgreSQL session, and the store asks the server what happened.
 - [lending-a-connection](lending-a-connection.md): A library lends the agent a connection, in place of the proxy.
+- [overload-through-the-agent](overload-through-the-agent.md): Three loops kept an overload of lent pools going.
 - [mariadb-checked-at-open](mariadb-checked-at-open.md): MariaDB is checked at `Open` and by the server, and not for each statement.
 - [store-identity](store-identity.md): Every part names its cluster, and only an operator lets a store go back in time.
 - [a-failover-is-a-start](a-failover-is-a-start.md): A process is admitted afresh when its database fails over, and a move discards what it gives up.
