@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
 // An acceptor has one state machine, and its link has several shards, which read, decrypt and decode packets, and encode,
@@ -46,15 +47,16 @@ type pipeline struct {
 	// How long the machine has worked in all, and how long its own goroutine has.
 	worked, threadWorked atomic.Int64
 
-	mu      sync.Mutex
-	hasRoom sync.Cond
-	news    bool   // since the last round began
-	running bool   // somebody is running rounds, and will see to any news
-	synced  uint64 // an index that the machine has yet to hear of, or 0
-	stopped bool
-	next    protocol.Time // when the machine must tick
-	armed   protocol.Time // when the first shard will next look at that
-	layout  protocol.Layout
+	mu                sync.Mutex
+	hasRoom           sync.Cond
+	news              bool   // since the last round began
+	running           bool   // somebody is running rounds, and will see to any news
+	synced            uint64 // an index that the machine has yet to hear of, or 0
+	stopped, busy     bool
+	before, windowEnd time.Duration
+	next              protocol.Time // when the machine must tick
+	armed             protocol.Time // when the first shard will next look at that
+	layout            protocol.Layout
 }
 
 func newPipeline() *pipeline {
@@ -76,9 +78,17 @@ func (p *pipeline) start() {
 			for more := true; more; {
 				var owed shardSet
 				began := p.now()
-				owed, more = p.round()
+				owed, more = p.round(linger > 0)
 				p.alert(owed, link.Wake)
 				p.threadWorked.Add(int64(p.now() - began))
+				for i := 0; more && !p.hasNews() && p.now()-began < time.Millisecond; i++ {
+					if linger > 1 {
+						alarm.Sleep(time.Duration(linger) * time.Microsecond)
+					} else {
+						for t := p.now(); p.now()-t < 5*time.Microsecond; {
+						}
+					}
+				}
 			}
 		}
 	})
@@ -93,6 +103,14 @@ func (p *pipeline) stop() {
 	p.hasRoom.Broadcast()
 	close(p.handedOver)
 	p.thread.Wait()
+}
+
+var linger = alarm.Knob("LINGER")
+
+func (p *pipeline) hasNews() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.news
 }
 
 // A shardSet has bit i for the i-th shard.
@@ -116,7 +134,7 @@ func (p *pipeline) claim() bool {
 // run follows a claim. own is the caller's shard, if it has one, which will collect its messages unprompted.
 func (p *pipeline) run(own shardSet) {
 	for began := p.now(); p.now()-began < borrowFor; {
-		owed, more := p.round()
+		owed, more := p.round(false)
 		if !more {
 			p.alert(owed&^own, link.Help) // not before: a shard's turn may wait for the machine
 			return
@@ -127,7 +145,7 @@ func (p *pipeline) run(own shardSet) {
 }
 
 // round returns the shards that now need a turn, and whether the caller must see to another round.
-func (p *pipeline) round() (owed shardSet, more bool) {
+func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	p.owner.Lock()
 	defer p.owner.Unlock()
 	p.mu.Lock()
@@ -168,10 +186,14 @@ func (p *pipeline) round() (owed shardSet, more bool) {
 			s.outputs, s.produced = moved(s.outputs, s.produced)
 		}
 	}
+	if now >= p.windowEnd {
+		w := time.Duration(p.worked.Load())
+		p.busy, p.before, p.windowEnd = (w-p.before)*10 > now-p.windowEnd+20*time.Millisecond, w, now+20*time.Millisecond
+	}
 	if next < p.armed {
 		owed, p.armed = owed|p.shards[0].bit, next
 	}
-	p.next, p.layout, p.running = next, layout, p.news && !p.stopped
+	p.next, p.layout, p.running = next, layout, (p.news || own && p.busy) && !p.stopped
 	return owed, p.running
 }
 
