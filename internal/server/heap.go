@@ -11,4 +11,7 @@ const heapFloor = 96 << 20
 
 // ballast counts as live heap for as long as the process runs. It is never written, so it takes no memory
 // itself, and unlike a higher GOGC it adds no more garbage when the live heap is large.
-var ballast = sync.OnceValue(func() []byte { return make([]byte, heapFloor) })
+var ballast = sync.OnceValue(func() []byte {
+	defer preferHugePages()
+	return make([]byte, heapFloor)
+})

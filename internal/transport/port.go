@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
 // One thread cannot read, decrypt, encrypt and send for a busy listener with time to spare. So several sockets may share
@@ -122,6 +124,17 @@ func (p *Port) moveToFirst(x *exchange, keys *Keys) error {
 	})
 	return nil
 }
+
+// stretch is how much less often a busy listener polls. While it coalesces, machines are short of CPU, and each of its turns
+// wakes clients and other acceptors as well as a thread of its own.
+func (e *Endpoint) stretch(now time.Duration) time.Duration {
+	if int64(now) < e.port.coalescingUntil.Load() {
+		return coalescingStretch
+	}
+	return 0
+}
+
+var coalescingStretch = time.Duration(alarm.Knob("STRETCH")) * time.Microsecond
 
 // Help is like [Loop.Wake], but if the Loop is idle the caller takes its turn, which saves waking a thread.
 // It may be called from another Loop's turn.
