@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"unique"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -12,7 +13,7 @@ type codec struct {
 	buf      []byte
 	reading  bool
 	failed   bool
-	names    map[string]string
+	names    map[string]interned
 	items    int // the messages and list items that have been read
 	maxItems int // or 0 for any number
 
@@ -116,15 +117,23 @@ func (c *codec) name(x *string) {
 		return
 	}
 	b := c.take(n)
-	var known bool
-	if *x, known = c.names[string(b)]; !known {
+	name, known := c.names[string(b)]
+	if !known {
 		if len(c.names) >= maxNames {
 			clear(c.names) // or one peer's inventions would keep the real names out for good
 		}
-		if *x = string(b); c.names != nil {
-			c.names[*x] = *x
+		name.handle = unique.Make(string(b))
+		if name.text = name.handle.Value(); c.names != nil {
+			c.names[name.text] = name
 		}
 	}
+	*x = name.text
+}
+
+// An interned name is the process's one copy, whichever decoder has read it. So equal names compare without a read of memory.
+type interned struct {
+	text   string
+	handle unique.Handle[string] // keeps it the one copy
 }
 
 // each writes or reads a list's count, and returns the items for the caller to visit. An item

@@ -61,7 +61,8 @@ func (e *Encoder) Finish(dst []byte) []byte {
 	return dst
 }
 
-const maxKeptBytes = 64 << 10
+// maxKeptBytes is enough for the list of an ordinary epoch.
+const maxKeptBytes = 128 << 10
 
 // A Decoder reads envelopes. It shares one copy of each service's name among all that it
 // returns. The zero value is ready to use.
@@ -83,7 +84,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 	}
 	c := &d.c
 	if c.names == nil {
-		c.names = map[string]string{}
+		c.names = map[string]interned{}
 	}
 	*c = codec{buf: envelope[1:], reading: true, names: c.names, maxItems: maxItems}
 	for len(c.buf) > 0 {

@@ -27,6 +27,9 @@ type commit struct {
 // a commit that keptCommits others have followed, in keptSeconds different seconds. A store that lacks it lacks later ones too.
 const keptCommits, keptSeconds = 1 << 12, 8
 
+// keptRoom is how many entries a quiet service keeps room for, since its list empties every second.
+const keptRoom = 256
+
 const commitsPerRecord = protocol.MaxBodyBytes / protocol.IDBytes
 
 // Add adds nothing to a vote or to the log, since the commit's own record rebuilds it.
@@ -56,7 +59,9 @@ func (c *Commits) Oldest() (position uint64, ok bool) {
 // Cover drops those up to a position.
 func (c *Commits) Cover(position uint64) {
 	if c.entries = slices.DeleteFunc(c.entries, func(e commit) bool { return e.position <= position }); len(c.entries) == 0 {
-		c.entries, c.seconds = nil, nil
+		if c.seconds = nil; cap(c.entries) > keptRoom {
+			c.entries = nil
+		}
 	}
 }
 
