@@ -85,6 +85,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
 - [several-cores](several-cores.md): An acceptor uses several cores.
+- [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.
 - [splitting-the-coordinator](splitting-the-coordinator.md): The coordinator is seven parts, each with one job.
 - [speed-of-steps](speed-of-steps.md): Where a step's time goes.
 

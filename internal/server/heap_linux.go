@@ -4,20 +4,17 @@ import (
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
 // hugeHeap is more than an acceptor's heap reaches at its top rate.
 const hugeHeap = 512 << 20
 
-// preferHugePages asks for huge pages for the heap's next growth. Go has no setting for that. But it never unmaps its heap,
+// preferHugePages asks for huge pages for the heap's next growth, which saves page faults and misses of the TLB.
+//
+// Go has no setting for that. But it never unmaps its heap,
 // and fills the lowest free addresses first, so the advice outlasts the slice that it is given for. The slice is never
 // written, and takes no memory.
 func preferHugePages() {
-	if alarm.Knob("HUGE") == 0 {
-		return
-	}
 	_ = unix.Madvise(make([]byte, hugeHeap), unix.MADV_HUGEPAGE) // a kernel that has none is only slower
 	debug.FreeOSMemory()
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
-	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
 // shardsFor is how many sockets suit a process that may run so many threads at once. One is for the other acceptors.
@@ -37,7 +36,7 @@ type links []runningLink
 
 // openLinks binds the acceptor's port, and starts the pipeline unless it fails.
 func (s *server) openLinks(ctx context.Context, first *node.Node, cfg transport.Config, pipe *pipeline) (links, error) {
-	port, unsplit, err := transport.OpenPort(ctx, s.profile.Server.Listen, cmp.Or(s.Shards, alarm.Knob("SHARDS"), shardsFor(runtime.GOMAXPROCS(0))), isAcceptor)
+	port, unsplit, err := transport.OpenPort(ctx, s.profile.Server.Listen, cmp.Or(s.Shards, shardsFor(runtime.GOMAXPROCS(0))), isAcceptor)
 	if err != nil {
 		return nil, err
 	}

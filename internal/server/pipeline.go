@@ -18,8 +18,13 @@ import (
 // a quiet acceptor answers on the thread that a packet woke, and a busy one's machine has a thread to itself.
 // journal/link-shards.md has the measurements.
 
-// borrowFor is how long a shard or the disk goes on running rounds. Its own work waits meanwhile.
-const borrowFor = 100 * time.Microsecond
+const (
+	// borrowFor is how long a shard or the disk goes on running rounds. Its own work waits meanwhile.
+	borrowFor = 100 * time.Microsecond
+
+	// A round that has lasted for publishAfter lets go of its messages before it takes the next shard's.
+	publishAfter = 50 * time.Microsecond
+)
 
 // A machine is the part of an [acceptor.Acceptor] that a pipeline drives.
 type machine interface {
@@ -33,6 +38,7 @@ type machine interface {
 // A pipeline stands between the shards and the state machine.
 type pipeline struct {
 	now    func() time.Duration
+	sleep  func(time.Duration)
 	shards []*shard // the first keeps the machine's timer
 
 	// Whoever uses the machine or net holds owner. It is taken before mu.
@@ -40,6 +46,7 @@ type pipeline struct {
 	machine   machine
 	afterTick func()
 	net       machineNet
+	load      loadMeter
 
 	handedOver chan struct{} // to the machine's own goroutine
 	thread     sync.WaitGroup
@@ -47,20 +54,19 @@ type pipeline struct {
 	// How long the machine has worked in all, and how long its own goroutine has.
 	worked, threadWorked atomic.Int64
 
-	mu                sync.Mutex
-	hasRoom           sync.Cond
-	news              bool   // since the last round began
-	running           bool   // somebody is running rounds, and will see to any news
-	synced            uint64 // an index that the machine has yet to hear of, or 0
-	stopped, busy     bool
-	before, windowEnd time.Duration
-	next              protocol.Time // when the machine must tick
-	armed             protocol.Time // when the first shard will next look at that
-	layout            protocol.Layout
+	mu      sync.Mutex
+	hasRoom sync.Cond
+	news    bool   // since the last round began
+	running bool   // somebody is running rounds, and will see to any news
+	synced  uint64 // an index that the machine has yet to hear of, or 0
+	stopped bool
+	next    protocol.Time // when the machine must tick
+	armed   protocol.Time // when the first shard will next look at that
+	layout  protocol.Layout
 }
 
 func newPipeline() *pipeline {
-	p := &pipeline{net: machineNet{routes: map[protocol.Peer]*route{}}, handedOver: make(chan struct{}, 1), running: true}
+	p := &pipeline{sleep: alarm.Sleep, net: machineNet{routes: map[protocol.Peer]*route{}}, handedOver: make(chan struct{}, 1), running: true}
 	p.hasRoom.L = &p.mu
 	return p
 }
@@ -73,25 +79,23 @@ func (p *pipeline) attach(m machine, afterTick func()) {
 // start begins the rounds, once every shard has its link.
 func (p *pipeline) start() {
 	p.handedOver <- struct{}{}
-	p.thread.Go(func() {
-		for range p.handedOver {
-			for more := true; more; {
-				var owed shardSet
-				began := p.now()
-				owed, more = p.round(linger > 0)
-				p.alert(owed, link.Wake)
-				p.threadWorked.Add(int64(p.now() - began))
-				for i := 0; more && !p.hasNews() && p.now()-began < time.Millisecond; i++ {
-					if linger > 1 {
-						alarm.Sleep(time.Duration(linger) * time.Microsecond)
-					} else {
-						for t := p.now(); p.now()-t < 5*time.Microsecond; {
-						}
-					}
-				}
+	p.thread.Go(p.runOwnRounds)
+}
+
+// runOwnRounds is the machine's own goroutine.
+func (p *pipeline) runOwnRounds() {
+	for range p.handedOver {
+		for more := true; more; {
+			var owed shardSet
+			began := p.now()
+			owed, more = p.round(true)
+			p.alert(owed, link.Wake)
+			p.threadWorked.Add(int64(p.now() - began))
+			for polls := 0; more && polls < maxIdlePolls && !p.hasNews(); polls++ {
+				p.sleep(machinePollInterval)
 			}
 		}
-	})
+	}
 }
 
 // stop is called once the shards have taken their last turns, and the disk has told of its last sync. What is still
@@ -104,8 +108,6 @@ func (p *pipeline) stop() {
 	close(p.handedOver)
 	p.thread.Wait()
 }
-
-var linger = alarm.Knob("LINGER")
 
 func (p *pipeline) hasNews() bool {
 	p.mu.Lock()
@@ -144,7 +146,8 @@ func (p *pipeline) run(own shardSet) {
 	p.handedOver <- struct{}{}
 }
 
-// round returns the shards that now need a turn, and whether the caller must see to another round.
+// round returns the shards that now need a turn, and whether the caller must see to another round. own says that
+// the caller is the machine's own goroutine.
 func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	p.owner.Lock()
 	defer p.owner.Unlock()
@@ -161,7 +164,15 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	if synced != 0 {
 		p.machine.Synced(now, synced)
 	}
-	for _, s := range p.shards {
+	for since, i := now, 0; i < len(p.shards); i++ {
+		s := p.shards[i]
+		if len(s.fed) > 0 && p.now()-since >= publishAfter {
+			p.mu.Lock()
+			early := p.publish()
+			p.mu.Unlock()
+			p.alert(early, link.Wake)
+			since = p.now()
+		}
 		for _, in := range s.fed {
 			if in.news != nil {
 				in.news(now)
@@ -174,10 +185,19 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	next := p.machine.Tick(now)
 	p.afterTick()
 	layout := p.machine.Layout()
-	p.worked.Add(int64(p.now() - now))
+	busy := p.load.busy(now, time.Duration(p.worked.Add(int64(p.now()-now))))
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if owed = p.publish(); next < p.armed {
+		owed, p.armed = owed|p.shards[0].bit, next
+	}
+	p.next, p.layout, p.running = next, layout, (p.news || own && busy) && !p.stopped
+	return owed, p.running
+}
+
+// publish leaves the machine's messages with the shards, and returns those that must be told. It is called with both locks held.
+func (p *pipeline) publish() (owed shardSet) {
 	for _, s := range p.shards {
 		if len(s.produced) > 0 {
 			if len(s.outputs) == 0 { // or else it has been told already
@@ -186,15 +206,7 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 			s.outputs, s.produced = moved(s.outputs, s.produced)
 		}
 	}
-	if now >= p.windowEnd {
-		w := time.Duration(p.worked.Load())
-		p.busy, p.before, p.windowEnd = (w-p.before)*10 > now-p.windowEnd+20*time.Millisecond, w, now+20*time.Millisecond
-	}
-	if next < p.armed {
-		owed, p.armed = owed|p.shards[0].bit, next
-	}
-	p.next, p.layout, p.running = next, layout, (p.news || own && p.busy) && !p.stopped
-	return owed, p.running
+	return owed
 }
 
 // moved returns to with from's items added, and an empty slice to fill next.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
 // An echo sends back whatever it is given. It has no locks, so the race detector sees any two calls at once.
@@ -106,7 +107,7 @@ func (all testLinks) settle() {
 
 func startPipeline(t *testing.T) (*pipeline, testLinks, *echo) {
 	p, origin := newPipeline(), time.Now()
-	p.now = func() time.Duration { return time.Since(origin) }
+	p.now, p.sleep = func() time.Duration { return time.Since(origin) }, time.Sleep
 	e := &echo{t: t, net: &p.net, due: protocol.Never}
 	p.attach(e, func() {})
 	all := testLinks{{peer: 1}, {peer: 2}, {peer: 3}}
@@ -294,5 +295,19 @@ func TestAMessageThatWaitsForTheLinkDoesNotChangeWithTheMachine(t *testing.T) {
 func TestAMessageThatNoPeerCouldReadIsDropped(t *testing.T) {
 	if waiting := produce(protocol.Inquiry{Service: strings.Repeat("x", protocol.MaxNameBytes+1)}); len(waiting) != 0 {
 		t.Errorf("it kept %v", waiting)
+	}
+}
+
+func TestTheMachinePollsOnlyUnderLoad(t *testing.T) {
+	var m loadMeter
+	var now, worked time.Duration
+	for i, window := range []struct {
+		percent time.Duration
+		busy    bool
+	}{{0, false}, {20, false}, {60, true}, {100, true}, {20, false}, {40, true}, {0, false}} {
+		now, worked = now+loadWindow, worked+loadWindow*window.percent/100
+		if got := m.busy(now, worked); got != (window.busy && alarm.CanSleep) {
+			t.Errorf("window %d, in which it worked for %d%%: busy is %v", i, int(window.percent), got)
+		}
 	}
 }

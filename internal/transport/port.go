@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
 // One thread cannot read, decrypt, encrypt and send for a busy listener with time to spare. So several sockets may share
@@ -129,12 +127,10 @@ func (p *Port) moveToFirst(x *exchange, keys *Keys) error {
 // wakes clients and other acceptors as well as a thread of its own.
 func (e *Endpoint) stretch(now time.Duration) time.Duration {
 	if int64(now) < e.port.coalescingUntil.Load() {
-		return coalescingStretch
+		return pollInterval
 	}
 	return 0
 }
-
-var coalescingStretch = time.Duration(alarm.Knob("STRETCH")) * time.Microsecond
 
 // Help is like [Loop.Wake], but if the Loop is idle the caller takes its turn, which saves waking a thread.
 // It may be called from another Loop's turn.
