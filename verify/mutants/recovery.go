@@ -317,7 +317,7 @@ var recoveryBugs = []bug{
 		{protocol, "m.Missing = m.Missing.Plus(s.unsaved)", ""},
 	}},
 	{"report-before-sync", "A participant reports a veto or a register before it is on disk.", []edit{
-		{protocol, "p.unsynced.reports = append(p.unsynced.reports, pendingReport{r, part, askers, local})", "p.report(pendingReport{r, part, askers, local})"},
+		{protocol, "p.unsynced.reports = append(p.unsynced.reports, report)", "p.report(report)"},
 	}},
 
 	{"dissent-stops-all", "A false veto keeps a commit waiting, though another participant has applied it.", []edit{
