@@ -16,6 +16,7 @@ type Context struct {
 
 	cancelled bool
 	isSync    bool
+	awaited   bool
 	mayHold   bool // set before the job begins
 	detached  bool // touched only by the job's worker
 }
@@ -70,6 +71,10 @@ func (x *Context) Cancel() {
 // Detach is called by the job's worker. It says that the job goes on after the worker has left it,
 // until it is passed to [Pool.Finish].
 func (x *Context) Detach() { x.detached = true }
+
+// ReportBeforeSync says that the job's result needs no sync, so its report must not wait for one. It is called before the
+// job is handed over.
+func (x *Context) ReportBeforeSync() { x.awaited = true }
 
 type mayHoldKey struct{}
 

@@ -114,6 +114,19 @@ func TestASyncCoversOnlyWhatFinishedBeforeIt(t *testing.T) {
 	})
 }
 
+func TestAReplyDoesNotWaitForTheSyncBehindIt(t *testing.T) {
+	withPool(t, func(t *testing.T, s *rig) {
+		var reports []time.Duration
+		s.report = func() { reports = append(reports, time.Since(s.began)) }
+		step := s.job(prepareJob, quick)
+		step.ctx.ReportBeforeSync()
+		s.finish(time.Millisecond, step, s.job(syncJob, func(context.Context) { time.Sleep(time.Millisecond) }))
+		if !slices.Equal(reports, []time.Duration{0, time.Millisecond}) {
+			t.Errorf("the reports came at %v", reports)
+		}
+	})
+}
+
 func TestADetachedJobFinishesOnlyWhenItIsHandedBack(t *testing.T) {
 	withPool(t, func(t *testing.T, s *rig) {
 		detached, other := s.job(prepareJob, func(ctx context.Context) { ctx.(*Context).Detach() }), s.job(prepareJob, quick)
