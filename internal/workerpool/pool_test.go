@@ -100,6 +100,20 @@ func TestAnnouncedWaitsDoNotKeepEveryJobOnItsOwnWorker(t *testing.T) {
 	})
 }
 
+func TestOneStallIsSoonForgottenAndASecondIsNot(t *testing.T) {
+	withPool(t, func(t *testing.T, s *rig) {
+		for _, remembered := range []bool{false, true} {
+			s.finish(3*replaceAfter, s.job(prepareJob, func(context.Context) { time.Sleep(2 * replaceAfter) }))
+			for range soloJobs / 2 {
+				s.finish(0, s.job(prepareJob, quick))
+			}
+			if s.solo > 0 != remembered {
+				t.Errorf("%d more jobs will get a worker each, and remembered should be %v", s.solo, remembered)
+			}
+		}
+	})
+}
+
 func TestASyncCoversOnlyWhatFinishedBeforeIt(t *testing.T) {
 	withPool(t, func(t *testing.T, s *rig) {
 		before := s.job(prepareJob, quick)
