@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync"
@@ -113,7 +112,7 @@ func (n *Node) share(now time.Duration, from *outbox, envelope []byte) {
 		a.busy, n.busy = true, append(n.busy, a)
 	}
 	// Payloads outlive this call, and share one copy.
-	envelope = bytes.Clone(envelope)
+	envelope = transport.Keep(envelope)
 	if a.work < workPerTurn && len(a.queue) == 0 {
 		a.work += n.handle(now, from, envelope)
 		return
