@@ -126,6 +126,7 @@ func (db *DB) carryOut(outcome byte, tx *Tx) {
 	}
 	db.held.Delete(tx.part)
 	tx.release()
+	tx.leaveRoom()
 }
 
 func (db *DB) apply(tx *Tx) {
