@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -86,11 +85,7 @@ func (r *row) key() string {
 }
 
 func (tx *Tx) encode(kind byte, roster []byte) []byte {
-	var b []byte
-	if tx.room != nil {
-		b = tx.room.record
-	}
-	b = appendText(appendPart(append(slices.Grow(b, 96+len(roster)), kind), tx.part), roster)
+	b := appendText(appendPart(append(make([]byte, 0, 96+len(roster)), kind), tx.part), roster)
 	b = binary.AppendUvarint(b, uint64(len(tx.claims)))
 	for _, c := range tx.claims {
 		m := byte(c.mode)

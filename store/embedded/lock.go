@@ -62,10 +62,9 @@ func (tx *Tx) claimOn(r *row) *claim {
 			return c
 		}
 	}
-	if tx.room == nil {
-		c := tx.takeRoom()
-		c.tx, c.row = tx, r
-		return c
+	if tx.firstClaim.tx == nil && len(tx.claims) == 0 {
+		tx.firstClaim, tx.claims = claim{tx: tx, row: r}, tx.oneClaim[:0]
+		return &tx.firstClaim
 	}
 	return &claim{tx: tx, row: r}
 }

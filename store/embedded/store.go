@@ -126,7 +126,6 @@ func (db *DB) carryOut(outcome byte, tx *Tx) {
 	}
 	db.held.Delete(tx.part)
 	tx.release()
-	tx.leaveRoom()
 }
 
 func (db *DB) apply(tx *Tx) {

@@ -33,11 +33,15 @@ type Tx struct {
 	claims   []*claim
 	entries  [][]byte // for the ledger
 	record   []byte   // as logged
-	room     *room    // nil until its first claim
 	register keelwright.Register
 	saved    bool // a checkpoint lists it as held
 	inCall   bool // a method is running, though it may have let go of db.mu
 	evicted  bool
+
+	// Most parts have one claim and at most one entry, and then all of this is one allocation.
+	firstClaim claim
+	oneClaim   [1]*claim
+	oneEntry   [1][]byte
 }
 
 // Lock takes the key's exclusive lock, which is kept until the outcome is known.
@@ -102,6 +106,9 @@ func (tx *Tx) TakeDownTo(key string, n, floor int64) error {
 func (tx *Tx) Record(data []byte) {
 	if tx.ctx == nil {
 		panic(errTxOver)
+	}
+	if tx.entries == nil {
+		tx.entries = tx.oneEntry[:0]
 	}
 	tx.entries = append(tx.entries, bytes.Clone(data))
 }
