@@ -46,6 +46,12 @@ func (x *Context) Done() <-chan struct{} {
 	return x.real.Done()
 }
 
+// AfterFunc is looked for by package context, which would otherwise start a goroutine for each context that is derived from this one.
+func (x *Context) AfterFunc(f func()) (stop func() bool) {
+	x.Done()
+	return context.AfterFunc(x.real.Context, f)
+}
+
 // announcedWait reports whether the job has asked for Done. It is called with the lock held.
 func (x *Context) announcedWait() bool { return x.real != nil }
 
