@@ -61,8 +61,11 @@ func (g *coalescer) endWindow(now time.Duration) {
 // coalesceUntil is when the urgent messages that have yet to be sent may leave.
 func (s *session) coalesceUntil() time.Duration {
 	o, interval := &s.out[laneUrgent], s.e.coalescer.interval
-	if !s.thrifty || s.hastened || o.lost > 0 || s.probesOwed > 0 || o.backlog >= maxCoalescedBytes {
+	if !s.thrifty || s.over != nil || o.lost > 0 || s.probesOwed > 0 || o.backlog >= maxCoalescedBytes {
 		return 0
+	}
+	if s.hastened {
+		interval = min(interval/hastenedShare, maxHastenedHold)
 	}
 	due := s.ackAt // an acknowledgement would wake the peer anyway
 	for _, seg := range o.queue[o.head+o.sent:] {
@@ -74,7 +77,7 @@ func (s *session) coalesceUntil() time.Duration {
 	return due
 }
 
-// Hasten has what is queued for p leave in the next Flush, even if the Endpoint is coalescing.
+// Hasten has what is queued for p wait for only a part of the interval, if the Endpoint is coalescing.
 func (e *Endpoint) Hasten(p Peer) {
 	if s := e.byPeer[p]; s != nil {
 		s.hastened = true

@@ -193,6 +193,19 @@ func TestWhatCoalescingDoesNotHold(t *testing.T) {
 	}
 }
 
+func TestHastenedMessagesWaitForAPartOfTheInterval(t *testing.T) {
+	n := thrifty(t, netfault.Conditions{})
+	n.listener.Coalesce(9*ms, time.Hour)
+	l := newLedger(t, n.listener)
+	n.listener.Hasten(n.listener.peer)
+	l.send(50)
+	if n.run(2 * ms); l.settled() {
+		t.Error("it left at once, so no other could share its wake-up")
+	}
+	l.send(50)
+	n.await(t, "both messages", 2*ms, l.settled)
+}
+
 func TestALazyMessageWaitsLongerButLeavesWithAnyOther(t *testing.T) {
 	n := thrifty(t, netfault.Conditions{})
 	n.listener.Coalesce(ms, time.Hour)
