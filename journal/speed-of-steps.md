@@ -30,7 +30,7 @@ No stage stands out by much, and no function does in the profiles. The machine u
 not spent on messages is spent on waking threads for smaller batches.
 
 The figure of 12 to 15 times probably came largely from [moderation](moderation.md), which had a service read its socket at intervals of up to 12 ms when its machine
-looked busy. A booking in steps paid that up to nine times. [Gathering](gathering.md) has replaced it, and never holds a step.
+looked busy. A booking in steps paid that up to nine times. [Gathering](gathering.md) has replaced it, and at first held no step.
 
 ## Calling services directly
 
@@ -97,6 +97,29 @@ what lets a group go beyond this rate, and we did not measure a higher threshold
 We also tried dividing the acceptors' roles, once or twice each. One relay for all gave 81 and 85 ms. One coordinator gave 68 ms with one other acceptor as the relay, 64 with
 the other two, and 154 when it relayed too. So while a group is gathering, and has a sole coordinator, clients relay through its other members.
 That takes 48 peers or more, so `peak-steps` does not meet it, and we have not measured steps with 400 service processes.
+
+## Later: steps at the service
+
+These are from pairs of runs made [at the same time on the same cores](a-cold-service.md#how-each-change-was-measured), on a machine that had other work.
+
+| change | disk | p50 without, ms | p50 with, ms | services' CPU |
+| --- | --- | --: | --: | --: |
+| replies leave before the sync behind them (`9ab750f6`) | modelled, 0.2 ms | 12.8 | 12.7 | 0% |
+| | real | 15.5 | 15.0 | +1% |
+| | modelled, 1 ms | 15.4 | 14.5 | −1% |
+| also, the sync runs on a second thread while there are steps | real | 13.0 | 12.5 | +25% |
+| | modelled, 1 ms | 16.4 | 14.8 | +26% |
+
+We kept the first. These had four service processes. With a process for each service, a step costs it a wake-up of about 150 µs, since steps were never coalesced.
+They now wait for a third of the interval, and at most 4 ms (`d607a2f0`). These pairs had 60 service processes, on cores that were badly overloaded:
+
+| bookings a second | p50 without, ms | p50 with, ms | failed without | failed with | services' CPU |
+| --: | --: | --: | --: | --: | --: |
+| 1,500 | 160 | 147 | 0 | 0 | −5% |
+| 2,500 | 450 | 288 | 0 | 0 | −13% |
+| 4,000 | 592 | 418 | 34% | 41% | −13% |
+
+It has not been measured on a quiet machine, or at a load at which coalescing has only just begun. There it can add up to a third of the interval to each step.
 
 ## Wrong guesses
 
