@@ -106,7 +106,20 @@ The six are the opening, the two statements, the prepare, the agent's look for t
 | A session is looked for once in two seconds. | a round trip that copies the server's table of sessions |
 | The vote looks only for its prepared transaction. | three statements of an inspection |
 
-They were timed only together. These were argued, and not built:
+They were timed only together, by `go run ./verify/versus -rate x16 -log-size 0`, once each on eight cores of a busy machine. Go's joined calls became faster between the two runs.
+**The target of 0.7 of Go's rate is missed.** Node's handler of payloads had separate statements before, and one database transaction after.
+
+| | share of Go's rate, before | after | CPU a booking before, ms | after, ms | Go's after, ms |
+| --- | --: | --: | --: | --: | --: |
+| `node-commit` | 0.11 | 0.12 | 99 | 75 | 8.8 |
+| `python-commit` | 0.09 | 0.10 | 116 | 92 | 8.8 |
+| `java-commit` | | 0.12 | | 67 | 8.8 |
+| `node-joined` | 0.64 | 0.43 | 119 | 85 | 37 |
+| `python-joined` | 0.55 | 0.56 | 148 | 80 | 37 |
+| `java-joined` | | 0.56 | | 79 | 37 |
+
+A payload still takes the path of a joined call, which reads the server's table of locks twice. Leaving out the first reading, unsafely, gave `node-commit` 0.15 and 70 ms.
+So small cuts will not do, and payloads need the first of these, none of which was built:
 
 - **Running a payload's statements with no turn and no savepoint,** as Go's handler does. A handler may catch an error or roll back, and programs rely on that. It could be run again on the careful path, but each library would need the list of plain statements.
 - **Sending `BEGIN` with the first statement,** and `COMMIT` with the end. That would leave 6 messages.

@@ -43,5 +43,16 @@ A spell now takes a crowd of 24, or waits in vain for two seconds.
 
 ## What is left
 
+These are single runs with the seeds that had failed, on eight cores of a machine with a load average of 77 to 140. They include [the cheaper part](lending-a-connection.md#cutting-the-cost).
+
+| `libraries-…` | result | slowest answer, s | calls committed, % |
+| --- | --- | --: | --: |
+| `agents` | passed | 3.0 | 17 |
+| `applications` | passed | 3.1 | 16 |
+| `databases` | passed | 1.9 | 21 |
+| `one-python-process` | **53 late answers** | 8.8 | 13 |
+
+In the last, only the calls of Flask's own server had a median of several seconds. Earlier runs found such calls in its listen queue, before the library sees them.
+
 The share that commits is still low on a busy machine: about a third, even between faults, on eight cores at a load average of over 100.
-A part then keeps its connection for about 200 ms, and the pools are the limit. It has not been measured on a quiet machine.
+Most calls are refused for want of room, so by Little's law a part then keeps its connection for about 200 ms. It has not been measured on a quiet machine.

@@ -1,7 +1,7 @@
 # lang-12. Threaded Python collapses under load when it has several cores
 
-**Partly open.** One busy threaded process still falls behind on several cores, and [sooner than before](../python-boundary.md#the-cost-and-a-busy-interpreter), since the agent's SQL now passes through it. No answer is wrong, and the agent frees its locks in time.
-The supported way is a production server with a process for each core: under gunicorn, two committed 98% of a load of which one under Flask's own server committed 44%.
+**Partly open.** One threaded process under Flask's own server still falls behind on several cores. No answer is wrong, and the agent frees its locks in time.
+The supported way is a production server with a process for each core. The audit's late answers under gunicorn [had other causes](../overload-through-the-agent.md), which are fixed.
 
 **How it showed.** It is the audit's finding 23. At its share of 400 bookings a second, the Flask application commits everything on one core, and much less on several.
 
