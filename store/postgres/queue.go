@@ -12,8 +12,8 @@ import (
 )
 
 // Queue is [Tx.Exec] for a statement whose result the handler does not need. The statement runs before
-// the handler's next call, or else with the store's own statements before PREPARE TRANSACTION. So a handler that only
-// queues statements costs two round trips in all, and its rows are locked for less time.
+// the handler's next call, or else as it returns. So a handler that only
+// queues statements costs two round trips until its vote, and its rows are locked for less time.
 //
 // If the statement fails the vote is no, whether or not the handler sees the error. One that violates a
 // constraint declines the part, with the constraint's name in the reason. One that changes no row has not
