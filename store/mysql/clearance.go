@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,7 +58,7 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	}
 	latest := s.surveyed.Load()
 	var now reading
-	steps := now.steps(s.flavor, latest, true)
+	steps := now.steps(s.flavor, latest)
 	if works != nil {
 		var series, below string
 		c.floors = map[string]string{}
@@ -78,5 +79,5 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	if c.life = now.life; now.confirms(latest) {
 		c.current = latest
 	}
-	return c, err
+	return c, cmp.Or(err, s.flavor.check(now.server))
 }
