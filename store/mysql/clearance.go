@@ -1,7 +1,6 @@
 package mysql
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -58,7 +57,7 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	}
 	latest := s.surveyed.Load()
 	var now reading
-	steps := now.steps(s.flavor, latest)
+	steps := now.steps(s.flavor, latest, true)
 	if works != nil {
 		var series, below string
 		c.floors = map[string]string{}
@@ -79,5 +78,5 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	if c.life = now.life; now.confirms(latest) {
 		c.current = latest
 	}
-	return c, cmp.Or(err, s.flavor.check(now.server))
+	return c, err
 }
