@@ -145,6 +145,7 @@ func (d database) connect(home string) *sql.DB {
 
 // spawnTool starts one of a database's programs.
 func (r *rig) spawnTool(name string, mayExit bool, dir string, args []string) *process {
+	args = r.sayCommand(dir, args)
 	for _, pattern := range []string{"/usr/lib/postgresql/*/bin/", "/usr/sbin/"} {
 		if found, _ := filepath.Glob(pattern + args[0]); found != nil {
 			args[0] = found[0]

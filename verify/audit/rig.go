@@ -40,6 +40,7 @@ type settings struct {
 	Replicas bool // each service on a database runs as two processes
 	Linked   bool // each replica reaches its database through a link of its own
 	Standbys bool // each database has a synchronous standby
+	MySQL    bool // each "mariadb" store is on MySQL instead
 
 	Resumable     bool   // the acceptors' memory can be put back
 	FromChart     bool   // the acceptors begin on empty volumes, and format their own

@@ -129,7 +129,7 @@ func (r *rig) addMariaDBStandby(service string) standby {
 	r.spawnTool(s.name, true, s.dir, d.create(s.dir))
 	r.reap(s.name, 4*patience)
 	r.startServerIn(s.name, s.dir, d, "--server-id=2", "--log-bin=binlog", "--sync-binlog=1", "--relay-log=relay", "--sync-relay-log=1", "--read-only=ON", "--rpl-semi-sync-slave-enabled=ON")
-	onServer(d, s.dir, fmt.Sprintf("CHANGE MASTER TO MASTER_HOST = '%s', MASTER_USER = 'root', MASTER_USE_GTID = no, MASTER_CONNECT_RETRY = 1", r.host), "START SLAVE")
+	onServer(d, s.dir, fmt.Sprintf(r.say("CHANGE MASTER TO MASTER_HOST = '%s', MASTER_USER = 'root', MASTER_USE_GTID = no, MASTER_CONNECT_RETRY = 1"), r.host), r.say("START SLAVE"))
 	return s
 }
 
@@ -139,16 +139,16 @@ func mariaDBFailover(r *rig) {
 	d, s := databases["mariadb"], r.standbys[service]
 	r.sleep(10, 12)
 	since := now()
-	onServer(d, s.dir, "STOP SLAVE IO_THREAD")
+	onServer(d, s.dir, r.say("STOP SLAVE IO_THREAD"))
 	r.sleep(1, 1.5) // until the primary has given up waiting for it
 	r.kill(service + "-server")
 	r.record.add(event{Kind: down, Node: service, Since: since})
 	since = now()
 	for range 3 { // it also looks idle between two transactions
-		r.awaitRow(d, s.dir, s.name+" to apply its relay log", "SELECT 1 FROM information_schema.processlist WHERE state LIKE 'Slave has read all relay log%'")
+		r.awaitRow(d, s.dir, s.name+" to apply its relay log", r.say("SELECT 1 FROM information_schema.processlist WHERE state LIKE 'Slave has read all relay log%'"))
 		r.sleep(0.3, 0.3)
 	}
-	onServer(d, s.dir, "STOP SLAVE", "RESET SLAVE ALL", "SET GLOBAL read_only = OFF")
+	onServer(d, s.dir, r.say("STOP SLAVE"), r.say("RESET SLAVE ALL"), "SET GLOBAL read_only = OFF")
 	r.pointAt(service, s)
 	r.record.add(event{Kind: up, Node: service, Since: since})
 	r.record.add(event{Kind: reached, Text: "failovers", Count: 1})

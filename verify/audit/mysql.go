@@ -1,0 +1,46 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const mysqlPrograms = "KEELWRIGHT_TEST_MYSQL_BIN"
+
+var mysqlWords = strings.NewReplacer("CHANGE MASTER", "CHANGE REPLICATION SOURCE", "MASTER_USE_GTID = no", "SOURCE_AUTO_POSITION = 1",
+	"MASTER", "SOURCE", "-master-", "-source-", "SLAVE", "REPLICA", "Slave", "Replica", "-slave-", "-replica-",
+	"--enforce_storage_engine=InnoDB", "--disabled_storage_engines=ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MRG_MYISAM,MyISAM",
+	"--auth-root-authentication-method=normal", "--initialize-insecure")
+
+// say puts one of MariaDB's statements or options into the words of the server that the scenario has in its place.
+func (r *rig) say(text string) string {
+	if r.MySQL {
+		return mysqlWords.Replace(text)
+	}
+	return text
+}
+
+// sayCommand does the same for a program of MariaDB's, and leaves any other as it is.
+func (r *rig) sayCommand(home string, args []string) []string {
+	if !r.MySQL || !strings.HasPrefix(args[0], "mariadb") {
+		return args
+	}
+	if os.Getenv(mysqlPrograms) == "" {
+		panic(abandon{fmt.Errorf("this scenario needs MySQL: set %s to what scripts/install-mysql prints", mysqlPrograms)})
+	}
+	said := []string{filepath.Join(os.Getenv(mysqlPrograms), "mysqld")}
+	for _, option := range args[1:] {
+		said = append(said, r.say(option))
+	}
+	if slices.Contains(said, "--initialize-insecure") {
+		must(os.WriteFile(home+"/init.sql", []byte("CREATE DATABASE test CHARACTER SET utf8mb4;\n"), 0o644))
+		return append(said, "--init-file="+home+"/init.sql")
+	}
+	return append(said, "--mysqlx=OFF", "--plugin-load=semisync_source.so;semisync_replica.so", "--gtid-mode=ON", "--enforce-gtid-consistency=ON",
+		"--replica-parallel-workers=0", "--log-bin-trust-function-creators=ON")
+}
