@@ -20,6 +20,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [lending-a-connection](lending-a-connection.md): A library lends the agent a connection, in place of the proxy.
 - [overload-through-the-agent](overload-through-the-agent.md): Three loops kept an overload of lent pools going.
 - [mariadb-checked-at-open](mariadb-checked-at-open.md): MariaDB is checked at `Open` and by the server, and not for each statement.
+- [mysql](mysql.md): why MySQL lost prepared work in a crash, and how one store serves it and MariaDB.
+- [xa-cost](xa-cost.md): the round trips, flushes and CPU of a part in MariaDB and MySQL, and why the targets were missed.
 - [store-identity](store-identity.md): Every part names its cluster, and only an operator lets a store go back in time.
 - [a-failover-is-a-start](a-failover-is-a-start.md): A process is admitted afresh when its database fails over, and a move discards what it gives up.
 - [a-mark-covers-commits](a-mark-covers-commits.md): How the loss of a store's last second is noticed, at no cost to a vote.

@@ -83,4 +83,4 @@ The server does not list the rows that a transaction has locked, so the store ca
 
 ## Servers
 
-The package's tests pass on 10.11.18 and 10.11.19. Debian no longer offers 10.11.14, on which sql-400 was found, and no MariaDB 11 was at hand. `Open` refused a real MySQL 8.4.2.
+The package's tests pass on 10.11.18 and 10.11.19. Debian no longer offers 10.11.14, on which sql-400 was found, and no MariaDB 11 was at hand. `Open` refused a real MySQL 8.4.2, which has [since been made to work](mysql.md).

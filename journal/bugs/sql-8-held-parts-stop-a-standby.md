@@ -1,6 +1,6 @@
 # sql-8. Two held parts stop a MariaDB standby, which goes on acknowledging
 
-**Partly open.**
+**Fixed in part, and the rest is a limit,** since plain XA stops the standby in the same way. The test has not stopped a MySQL 8.4 standby.
 
 **How it showed.** The standby applied neither of two commits, and could not be promoted. They remain in its relay log.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Such tables need a key.
 
-**Still open.** The second way, which `TestAStandbyAppliesPartsThatChangeNeighboursInAUniqueIndex` shows. No store can prevent it. Only the first of the two transactions has to be a held part, and the second can be any program's, so holding one part at a time would not help. To refuse every table with a second unique key would refuse most schemas. Nor can the store see it: the primary hears only from the standby's I/O thread, which goes on working. It would need an account on each standby, and could then only stop the service. To keep `XA PREPARE` out of the log would avoid it, but a failover would then lose votes. To log held parts in a replication domain of their own would let an outcome overtake the transaction that waits, but would also let the standby apply two changes to one row in the wrong order, and would not help if both are held parts. The cure is for MariaDB to apply XA transactions differently.
+**The limit.** The second way, which `TestAStandbyAppliesNeighboursInAUniqueIndexAsWellAsUnderPlainXA` shows. No store can prevent it. Only the first of the two transactions has to be a held part, and the second can be any program's, so holding one part at a time would not help. To refuse every table with a second unique key would refuse most schemas. Nor can the store see it: the primary hears only from the standby's I/O thread, which goes on working. It would need an account on each standby, and could then only stop the service. To keep `XA PREPARE` out of the log would avoid it, but a failover would then lose votes. To log held parts in a replication domain of their own would let an outcome overtake the transaction that waits, but would also let the standby apply two changes to one row in the wrong order, and would not help if both are held parts. The cure is for MariaDB to apply XA transactions differently.

@@ -122,3 +122,23 @@ func TestARoutineCannotKeepHalfOfAChangeBySwallowingItsRefusedRollback(t *testin
 		outside.WantTotal(0)
 	}
 }
+
+// The second part begins beside the first, so it does not ask about migrations, and takes its INSERT for one that runs no code.
+func TestATriggerThatIsNewToTheStoreLeavesNothingInASession(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	var zone string
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		return errors.Join(tx.QueryRowContext(ctx, `SELECT @@time_zone`).Scan(&zone), count(ctx, tx, req))
+	}, mysql.WithConnections(2))
+	first, err := store.Begin(ctx, "yard", keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	defer first.Discard()
+	db.Do(`CREATE TRIGGER go_east BEFORE INSERT ON counts FOR EACH ROW SET time_zone = '+07:00'`)
+	for n := range uint32(2) {
+		req := sqltest.Request(n, "k")
+		if err := store.Prepare(ctx, req); err != nil && (n > 0 || !errors.Is(err, keelwright.ErrConflict)) || zone == "+07:00" {
+			t.Errorf("part %d began in the time zone %s, and Prepare = %v", n, zone, err)
+		}
+		sqltest.Check(t, store.Abort(ctx, req.Part))
+	}
+}

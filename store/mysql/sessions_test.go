@@ -21,6 +21,7 @@ import (
 func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 	dialect := dialect.Apart(t)
 	for change, isKept := range map[string]string{
+		`SELECT 1`:                         `FALSE`,
 		`DO 0`:                             `FALSE`,
 		`SET foreign_key_checks = 0`:       `NOT @@foreign_key_checks`,
 		`SET time_zone = '+09:00'`:         `@@time_zone = '+09:00'`,
@@ -30,6 +31,7 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 		`SET sql_notes = 0`:                `@@sql_notes = 0`,
 		`SET insert_id = 77`:               `@@insert_id = 77`,
 		`DO LAST_INSERT_ID(77)`:            `LAST_INSERT_ID() = 77`,
+		`INSERT INTO noted VALUES ()`:      `@noted IS NOT NULL`,
 		`SELECT go_east()`:                 `@@time_zone = '+07:00'`,
 		`SELECT @keelwright_session := 1`:  `@keelwright_session IS NOT NULL`,
 		`SELECT 'acme' INTO @tenant`:       `@tenant IS NOT NULL`,
@@ -38,6 +40,7 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 	} {
 		db, ctx := dialect.Database(t), t.Context()
 		db.Do(`CREATE FUNCTION go_east() RETURNS INT BEGIN SET time_zone = '+07:00'; RETURN 1; END`)
+		db.Do(either(`CREATE TABLE noted (n INT DEFAULT (@noted := 1))`, `CREATE TABLE noted (n INT)`))
 		var kept bool
 		sessions := map[int]bool{}
 		store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, _ keelwright.Request) error {
@@ -53,7 +56,7 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 				t.Errorf("%s reached the next transaction", change)
 			}
 		}
-		if change == `DO 0` && len(sessions) != 1 {
+		if isKept == `FALSE` && len(sessions) != 1 {
 			t.Errorf("three parts that changed nothing took %d connections", len(sessions))
 		}
 	}
