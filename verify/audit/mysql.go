@@ -38,7 +38,7 @@ func (r *rig) sayCommand(home string, args []string) []string {
 		said = append(said, r.say(option))
 	}
 	if slices.Contains(said, "--initialize-insecure") {
-		must(os.WriteFile(home+"/init.sql", []byte("CREATE DATABASE test CHARACTER SET utf8mb4;\n"), 0o644))
+		must(os.WriteFile(home+"/init.sql", []byte("CREATE DATABASE test CHARACTER SET utf8mb4;\nCREATE USER root;\nGRANT REPLICATION SLAVE ON *.* TO root;\n"), 0o644))
 		return append(said, "--init-file="+home+"/init.sql")
 	}
 	return append(said, "--mysqlx=OFF", "--plugin-load=semisync_source.so;semisync_replica.so", "--gtid-mode=ON", "--enforce-gtid-consistency=ON",
