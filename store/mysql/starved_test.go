@@ -47,7 +47,7 @@ func TestWhatAStarvedServerRefusesIsNotAppliedAndServiceResumes(t *testing.T) {
 		_, err := client.Commit(ctx, keelwright.Op{Service: "yard", Payload: []byte(key)})
 		if err == nil {
 			committed.Add(1)
-		} else if errors.Is(err, keelwright.ErrAborted) {
+		} else if !errors.Is(err, keelwright.ErrUnknown) {
 			refused.Add(1)
 		} else {
 			unknown.Add(1)
