@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,15 +24,11 @@ const (
 
 	// A round that has lasted for publishAfter lets go of its messages before it takes the next shard's.
 	publishAfter = 50 * time.Microsecond
-
-	// What this many messages need fits in a core's first caches.
-	prefetchedAtOnce = 32
 )
 
 // A machine is the part of an [acceptor.Acceptor] that a pipeline drives.
 type machine interface {
 	protocol.Machine
-	Prefetch([]protocol.Message)
 	Synced(now protocol.Time, index uint64)
 	Layout() protocol.Layout
 	ID() protocol.AcceptorID
@@ -50,7 +45,6 @@ type pipeline struct {
 	owner     sync.Mutex
 	machine   machine
 	afterTick func()
-	upcoming  []protocol.Message
 	net       machineNet
 	load      loadMeter
 
@@ -179,7 +173,13 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 			p.alert(early, link.Wake)
 			since = p.now()
 		}
-		p.feed(now, s.fed)
+		for _, in := range s.fed {
+			if in.news != nil {
+				in.news(now)
+			} else {
+				p.machine.Receive(now, in.from, in.message)
+			}
+		}
 		s.fed = emptied(s.fed)
 	}
 	next := p.machine.Tick(now)
@@ -194,23 +194,6 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	}
 	p.next, p.layout, p.running = next, layout, (p.news || own && busy) && !p.stopped
 	return owed, p.running
-}
-
-func (p *pipeline) feed(now protocol.Time, inputs []input) {
-	for some := range slices.Chunk(inputs, prefetchedAtOnce) {
-		for _, in := range some {
-			p.upcoming = append(p.upcoming, in.message)
-		}
-		p.machine.Prefetch(p.upcoming)
-		p.upcoming = emptied(p.upcoming)
-		for _, in := range some {
-			if in.news != nil {
-				in.news(now)
-			} else {
-				p.machine.Receive(now, in.from, in.message)
-			}
-		}
-	}
 }
 
 // publish leaves the machine's messages with the shards, and returns those that must be told. It is called with both locks held.

@@ -58,7 +58,6 @@ func (e *echo) Tick(now protocol.Time) protocol.Time {
 	return e.due
 }
 
-func (e *echo) Prefetch([]protocol.Message)                               {}
 func (e *echo) Layout() protocol.Layout                                   { return protocol.Layout{} }
 func (e *echo) Connected(protocol.Time, protocol.Peer, protocol.Identity) {}
 func (e *echo) Disconnected(protocol.Time, protocol.Peer)                 {}
