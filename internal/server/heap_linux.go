@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hugeHeap is more than an acceptor's heap reaches at its top rate.
-const hugeHeap = 512 << 20
+// hugeHeap is about what a coordinator's heap reaches at 30,000 transactions a second.
+const hugeHeap = 256 << 20
 
 // preferHugePages asks for huge pages for the heap's next growth, which saves page faults and misses of the TLB.
 //

@@ -33,7 +33,8 @@ type Port struct {
 	origin     time.Time // of their clocks
 	conns      []*net.UDPConn
 	forFirst   func(*x509.Certificate) bool
-	first      atomic.Pointer[Loop]
+	loops      [MaxShards]atomic.Pointer[Loop]
+	together   together
 	handshakes chan struct{} // a semaphore for offloaded work
 
 	sessions, accounts atomic.Int64 // in all the shards; an account counts while it has a session
@@ -113,7 +114,7 @@ func (p *Port) moveToFirst(x *exchange, keys *Keys) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pinned = append(p.pinned[max(len(p.pinned)+1-maxPinned, 0):], x.id)
-	first := p.first.Load()
+	first := p.loops[0].Load()
 	if err := first.socket.steer(len(p.conns)-1, p.pinned); err != nil {
 		return fmt.Errorf("cannot steer the session's packets: %w", err)
 	}

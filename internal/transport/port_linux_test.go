@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"crypto/x509"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
@@ -121,5 +122,35 @@ func TestAPartyGainsNoMemoryFromSessionsInSeveralShards(t *testing.T) {
 	}
 	if !slices.Equal(open, []bool{true, true, false}) {
 		t.Errorf("the sessions that stayed open are %v, want the first two", open)
+	}
+}
+
+// The bursts and pauses take the shards from listening to polling together, to polling apart, and back.
+func TestShardsAnswerEveryMessageAsTheLoadComesAndGoes(t *testing.T) {
+	t.Parallel()
+	a := newAuthority(t)
+	shards := startShards(t, "127.0.0.1:0", 4, transport.Config{TLS: a.config(t, listenerName)})
+	answers := make(chan byte, 1000)
+	client := start(t.Context(), t, "", transport.Config{TLS: a.config(t, "dialer.test")}, func(_ *process, _ transport.Peer, msg []byte) { answers <- msg[0] })
+	var peers []transport.Peer
+	for range 12 {
+		client.dial(shards[0])
+		peers = append(peers, receive(t, "a session", client.connected))
+	}
+	for _, inFlight := range []int{4, cap(answers), 4, 1} {
+		for began := time.Now(); time.Since(began) < 100*time.Millisecond; {
+			client.Do(func(time.Duration) {
+				for range inFlight {
+					client.endpoint.Send(peers[rand.IntN(len(peers))], make([]byte, 500))
+				}
+			})
+			for range inFlight {
+				receive(t, "an answer", answers)
+			}
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	if len(answers)+len(client.disconnected) > 0 {
+		t.Errorf("there were %d answers too many, and %d sessions ended", len(answers), len(client.disconnected))
 	}
 }
