@@ -10,7 +10,7 @@ import (
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
-// A node has one thread for everybody, so it shares its turns out by credential. In each turn
+// A node has one thread for all its peers, so it shares its turns out by credential. In each turn
 // a credential's messages are handled up to an allowance, and the rest wait in its own queue for the
 // next turn, which begins at once. A credential that is alone thus gets the whole thread, and one
 // that floods adds one allowance to each of the others' turns. When its queue is full its sessions

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +68,7 @@ type pipeline struct {
 
 func newPipeline() *pipeline {
 	p := &pipeline{sleep: alarm.Sleep, net: machineNet{routes: map[protocol.Peer]*route{}}, handedOver: make(chan struct{}, 1), running: true}
-	p.hasRoom.L = &p.mu
+	p.hasRoom.L, p.load.threads = &p.mu, runtime.GOMAXPROCS(0)
 	return p
 }
 

@@ -14,13 +14,17 @@ const (
 	// The machine is busy if it worked for this share of the last window. Below that, polling costs more than it saves.
 	busyPercent = 35
 
+	// With fewer threads than this, one that sleeps between polls would keep the link and the log waiting.
+	leastThreadsToPoll = 4
+
 	machinePollInterval = 100 * time.Microsecond
 	// After so many polls in vain it runs a round anyway, which finds out whether it is still busy.
 	maxIdlePolls = 10
 )
 
-// A loadMeter tells whether the state machine is busy.
+// A loadMeter tells whether the state machine is busy enough to poll.
 type loadMeter struct {
+	threads       int           // that may run at once
 	began, worked time.Duration // at the start of this window
 	wasBusy       bool
 }
@@ -31,5 +35,5 @@ func (m *loadMeter) busy(now, worked time.Duration) bool {
 		m.wasBusy = worked-m.worked >= window*busyPercent/100
 		m.began, m.worked = now, worked
 	}
-	return m.wasBusy && alarm.CanSleep
+	return m.wasBusy && alarm.CanSleep && m.threads >= leastThreadsToPoll
 }

@@ -299,7 +299,10 @@ func TestAMessageThatNoPeerCouldReadIsDropped(t *testing.T) {
 }
 
 func TestTheMachinePollsOnlyUnderLoad(t *testing.T) {
-	var m loadMeter
+	if small := (loadMeter{threads: leastThreadsToPoll - 1}); small.busy(loadWindow, loadWindow) {
+		t.Error("it polls with too few threads")
+	}
+	m := loadMeter{threads: leastThreadsToPoll}
 	var now, worked time.Duration
 	for i, window := range []struct {
 		percent time.Duration
