@@ -1,5 +1,7 @@
 # Several cores for an acceptor
 
+[Shards of the link](link-shards.md) have since replaced the two stages that this entry chose.
+
 **Problem.** One thread did nearly all of an acceptor's work, so a group's top rate was that of one core. We also wanted [one coordinator for a whole group](steering.md),
 and one thread could not coordinate 30,000 bookings a second for 400 service processes.
 
