@@ -4,7 +4,7 @@
 
 A part of two statements took 8 round trips in a handler, 11 in steps and 13 joined, and three flushes. It read the server's status three times, at 0.3 ms each when warm.
 The targets were n + 5 round trips, two flushes, 0.3 of plain XA's rate for `Commit`, 0.2 of plain HTTP's for joined calls, and twice the floor's CPU.
-**The round trips were met, and the flushes for handlers. The CPU was missed.**
+**The round trips were met, and the flushes for handlers. The rates and the CPU were missed.**
 
 ## What changed
 
@@ -45,6 +45,17 @@ So the last column divides the server's CPU by that of all the other processes, 
 
 A profile of the server put 21% in the status and 20% in the parser, so we expected more of the third and fourth rows. They were taken back, and the later ones were only tried.
 The digest must stay in any case, since MariaDB lets a column's default assign a user variable.
+
+One run of each beside its floor, at `31f62bcf` on the same three cores:
+
+| | held a second | share of the floor | target | CPU ms a booking | times the floor's |
+| --- | --: | --: | --: | --: | --: |
+| `maria-commit` | 58 | 0.06 | 0.3 | 21.3 | 13.4 |
+| `maria-joined` | 44 | 0.07 | 0.2 | 22.7 | 5.8 |
+| `mysql-commit` | 39 | 0.27 | 0.3 | 19.6 | 1.3 |
+| `mysql-joined` | 21 | 0.06 | 0.2 | 38.8 | 6.3 |
+
+The third row flatters the store. Plain XA cost MySQL 15 ms a booking, against MariaDB's 1.6, and we did not find out why.
 
 **What is left.** The count of migrations is a third of the server's time. It is shared only among the votes of one store, and at 100 parts a second few coincide. Without it a booking would still cost seven times plain XA's CPU on MariaDB,
 since the services alone cost nearly three times. One idea is untried: a held part's metadata locks show that no migration has reached its statements' tables, so the next part with the same statements could skip the count.
