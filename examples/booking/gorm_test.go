@@ -16,6 +16,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -72,8 +73,11 @@ func shippers(db *gorm.DB) (text string) {
 // The same code runs on GORM's own driver, and then inside a transaction that aborts and one that commits.
 func TestGORMCannotTellTheDifference(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB, localdb.MySQL} {
 		t.Run(string(kind), func(t *testing.T) {
+			if kind == localdb.MySQL {
+				notrun.SkipIf(t, localdb.Installed(kind))
+			}
 			t.Parallel()
 			cluster, server := keelwrighttest.New(t), get(localdb.New(kind))
 			t.Cleanup(func() { do(server.Close()) })
@@ -103,7 +107,7 @@ func openGORM(t *testing.T, cluster *keelwrighttest.Cluster, server *localdb.Ser
 	dialector := func(dsn string, pool gorm.ConnPool) gorm.Dialector {
 		return gormpostgres.New(gormpostgres.Config{DSN: dsn, Conn: pool})
 	}
-	if server.Kind == localdb.MariaDB {
+	if server.Kind != localdb.Postgres {
 		openDB, suffix = mysql.OpenDB, fmt.Sprint("&parseTime=true&interpolateParams=", prepared)
 		dialector = func(dsn string, pool gorm.ConnPool) gorm.Dialector {
 			return gormmysql.New(gormmysql.Config{DSN: dsn, Conn: pool, SkipInitializeWithVersion: true})

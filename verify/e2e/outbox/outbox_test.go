@@ -16,12 +16,16 @@ import (
 	_ "github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/outbox"
 )
 
 func TestOutbox(t *testing.T) {
-	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB, localdb.MySQL} {
 		t.Run(string(kind), func(t *testing.T) {
+			if kind == localdb.MySQL {
+				notrun.SkipIf(t, localdb.Installed(kind))
+			}
 			t.Parallel()
 			server, err := localdb.New(kind)
 			check(t, err)
