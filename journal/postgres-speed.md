@@ -6,7 +6,7 @@ After [the real session](real-session.md) we measured 0.29, 0.08 and 0.04, so co
 
 **Steps and joined calls now take half the CPU. `Commit` gained nothing that we could measure, and on our cores every aim is still missed.**
 
-All timings here are single runs on four cores of a machine whose load was 40 to 80, where the same trial varied by a third. Counts are exact.
+We ended at 0.30, 0.16 and 0.06, and an earlier run had 0.23, 0.19 and 0.05. All timings here are single runs on four cores of a machine whose load was 40 to 80, where the same trial varied by a third. Counts are exact.
 
 ## What each change gained
 
@@ -28,6 +28,7 @@ So the placeholder becomes the part's row by `INSERT … ON CONFLICT DO UPDATE`,
 
 **Round trips.** The first savepoint goes with the opening. A commit waits for the next transaction or the vote, unless it has deferred triggers to run or a failure to report. The vote's checks fail on the
 server, by a cast that quotes their reason, so `PREPARE TRANSACTION` can follow in the same round trip. Nothing may cancel that round trip, so the part's lock is only tried.
+With 0.5 ms on the link and one caller, all the changes together took the median from 40 to 27 ms for steps, and from 64 to 50 for joined calls. The floor had 31 and 27.
 The opening cannot wait for the first statement, since a joined call must learn that another replica has its work before its handler runs.
 
 ## The table of locks
