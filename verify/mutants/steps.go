@@ -39,6 +39,6 @@ var stepsBugs = []bug{
 		{store, "tx.withRow(keptService, string(key[:]), exclusive,", "tx.withRow(keptService, string(key[:]), shared,"},
 	}},
 	{"work-skips-the-fence", "The embedded store prepares work as a part that has committed.", []edit{
-		{store, "case answered:\n\t\terr = errAnswered", "case answered && db.held[req.Part] != nil:\nerr = errAnswered"},
+		{store, "case answered:\n\t\terr = errAnswered", "case answered && db.held.Get(req.Part) != nil:\nerr = errAnswered"},
 	}},
 }
