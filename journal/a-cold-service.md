@@ -95,6 +95,20 @@ and a quarter of the work then ran on other threads. Now it takes a second stall
 | the heap on huge pages, which is the host's choice and not a library's | | −7.1% |
 | `GOGC=400`, likewise | | −4.7% |
 
+## The collector, in the first seconds
+
+A new service has a live heap of 2 to 3 MB, so the busiest one collects three or four times a second until its cache of rows has grown. On crowded cores a cycle took 5 to 15 ms.
+To see what that costs, we gave each service a ballast of 16 MB, and ran the whole of `harborline` for 8 s on 32 cores, in turn with `e3bae1ec`. The host was busy for most runs.
+
+| run | p99 without, ms | the machine's wait for its host, s | p99 with, ms | its wait, s |
+| --- | --: | --: | --: | --: |
+| warm-up | 71 | 1 | 65 | 8 |
+| 1 | 83 | 58 | ∞ | 116 |
+| 2 | 367 | 57 | 184 | 44 |
+| 3 | ∞ | 101 | 24 | 7 |
+
+The last figure suggests that the cycles matter, but it has no quiet run beside it. We left the ballast out, since it would change how the host program collects.
+
 ## Wrong guesses
 
 - We took the system calls for the cost. Removing ten of 27 saved about 5%.
