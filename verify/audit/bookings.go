@@ -45,7 +45,7 @@ func (s settings) booking(name string) booking {
 	}
 	for _, i := range random.Perm(len(services))[:2+random.IntN(min(len(services), mostServices)-1)] {
 		o := order{fmt.Sprint(random.IntN(keysEach)), book, name}
-		if random.IntN(100) == 0 {
+		if random.IntN(100) == 0 || s.Habits.Hot {
 			o.key = "hot"
 		}
 		b.ops = append(b.ops, keelwright.Op{Service: services[i], Payload: []byte(o.String())})
@@ -90,6 +90,11 @@ func (c *client) pursue(ctx context.Context, b booking, wait time.Duration) {
 	for c.attempt(b, wait) == unknown && b.keyAt != "" && ctx.Err() == nil {
 		wait = longWait
 		sleep(ctx, 100*time.Millisecond)
+	}
+	for i := 0; i < 3 && c.Habits.RetriedKeys && b.keyAt != ""; i++ {
+		if sleep(ctx, rand.N(700*time.Millisecond)); ctx.Err() == nil {
+			c.attempt(b, longWait)
+		}
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 	fairRefusal    = "fair-refusal"
 	commitsAgain   = "commits-again"
 	locksFreed     = "locks-freed"
+	noFrozenLock   = "no-frozen-lock"
 	answered       = "answered"
 	answeredTypo   = "no-such-service" // either wait, for a transaction whose first service does not exist
 	noNeedlessWait = "no-needless-wait"
@@ -71,6 +72,8 @@ type checker struct {
 	*timeline
 	retention time.Duration
 	stores    map[string]string
+	habits    habits
+	booking   func(name string) booking
 	end       time.Duration
 	syncs     map[string][]event
 	drains    map[string][]event
@@ -92,6 +95,8 @@ func check(events []event, s settings) verdict {
 		timeline:  newTimeline(events),
 		retention: s.Retention,
 		stores:    s.Stores,
+		habits:    s.Habits,
+		booking:   s.booking,
 		syncs:     map[string][]event{},
 		drains:    map[string][]event{},
 		boots:     map[string][]time.Duration{},
@@ -350,7 +355,11 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		}
 	}
 	unlock(c.end)
-	c.checkAwaited(tx, service, entries > 0)
+	if tx.Booking == "" {
+		c.checkAwaited(tx, service, entries > 0)
+	} else if !forgot { // so checkBookings wants it in the ledger
+		c.checkAwaited(tx, service, true)
+	}
 	if entries == 0 && tx.outcome == committed && (forgot || kept) {
 		if forgot {
 			c.counts[forgottenParts]++
@@ -409,8 +418,10 @@ func (c *checker) checkLock(tx *transaction, service string, from, to time.Durat
 	c.slowestLock = max(c.slowestLock, wait)
 	if wait > goodSpell {
 		c.fail(locksFreed, tx.Tx, "%s held its lock for %v, the last %v with a majority%s", service, to-from, wait, c.machineDuring(to-wait, to))
+	} else if c.onlyEven(tx.At) {
+		c.checkNeedless(tx, noFrozenLock, "kept its lock", from, to, n)
 	} else {
-		c.checkNeedless(tx, "kept its lock", from, to, n)
+		c.checkNeedless(tx, noNeedlessWait, "kept its lock", from, to, n)
 	}
 }
 
@@ -444,7 +455,7 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		}
 	case aborted:
 		then := parseOrder(tx.Ops[e.Service]).then
-		soldOut := then == take && c.stores[e.Service] == "reserve"
+		soldOut := (then == take || c.habits.Joined && tx.Runs != nil) && c.stores[e.Service] == "reserve"
 		if e.Cause == keelwright.CauseDeclined.String() && !soldOut && (then != decline && then != declineOnce || e.Text != declineReason(tx.Work)) {
 			c.fail(honestAnswer, tx.Tx, "told that %q declined with %q, which it did not", e.Service, e.Text)
 		}

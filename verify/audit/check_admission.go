@@ -4,6 +4,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -42,7 +43,7 @@ func (c *checker) checkAdmissions(all []*transaction) {
 	for service, events := range c.admissions {
 		for _, e := range events {
 			if e.Kind == turnedAway {
-				c.checkReasonToStop(e, asks[service])
+				c.checkReasonToStop(e, asks[service], all)
 			}
 		}
 	}
@@ -93,7 +94,7 @@ func (c *checker) checkRefused(loss event, lost *transaction, asks []time.Durati
 }
 
 // checkReasonToStop allows a refusal for a loss that has not yet been accepted and served, or for a lost part that has come to light since.
-func (c *checker) checkReasonToStop(stop event, asks []time.Duration) {
+func (c *checker) checkReasonToStop(stop event, asks []time.Duration, all []*transaction) {
 	c.counts["stores refused"]++
 	var lost, word, found time.Duration // the last of each
 	for _, loss := range c.storeLosses[stop.Node] {
@@ -108,11 +109,15 @@ func (c *checker) checkReasonToStop(stop event, asks []time.Duration) {
 			found = e.At
 		}
 	}
+	settledSince := func(tx *transaction) bool { // a service may find that out before it is told to commit
+		_, inLedger := tx.first(applied, stop.Node, "")
+		return strings.Contains(stop.Text, tx.Tx) && tx.outcome == committed && !inLedger && c.forgot(tx, stop.Node) && c.savedAt(tx, stop.At) > word
+	}
 	switch {
 	case lost == 0:
 		c.fail(needsNoOperator, "", "%s had lost nothing, and stopped: %s", stop.Node, stop.Text)
 	case word < lost:
-	case found > word:
+	case found > word || slices.ContainsFunc(all, settledSince):
 		c.counts["stores refused again for a commit that was settled later"]++
 	case c.nextBoot(stop.Node, word+restartTime) < stop.At && !anyBetween(asks, word, stop.At): // it was killed before it could use the word
 	default:

@@ -46,11 +46,15 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 			continue
 		}
 		if earlier := commits[tx.Booking]; earlier != nil {
-			if last := earlier[len(earlier)-1]; !c.outlived(last, tx) {
+			switch last := earlier[len(earlier)-1]; {
+			case c.outlived(last, tx):
+				c.counts["keys that committed again after the retention"]++
+			case c.keyGivenUp(last, tx) || c.keyGivenUp(tx, last):
+				c.counts[lostKeys]++
+			default:
 				c.fail(oneCommit, tx.Tx, "booking %s had already committed as %s", tx.Booking, last.Tx)
 				continue
 			}
-			c.counts["keys that committed again after the retention"]++
 		}
 		commits[tx.Booking] = append(commits[tx.Booking], tx)
 	}
@@ -69,6 +73,10 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 			if len(commits[e.Booking]) > 1 { // the rest are another commit's
 				runs = slices.DeleteFunc(slices.Clone(runs), func(run string) bool { return !slices.Contains(e.Runs, run) })
 			}
+			if c.excusedByLoss(e, commits[e.Booking]) {
+				continue
+			}
+			e.Runs, runs = c.keptRuns(commits[e.Booking], e.Runs), c.keptRuns(commits[e.Booking], runs)
 			c.checkReturn(e, winnerFor(e, commits[e.Booking]), runs)
 		case halted:
 			c.counts[haltedBy(e.Cause)]++
@@ -78,7 +86,7 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 				c.fail(wholeHandler, commits[e.Booking][i].Tx, "it committed, though the handler of %q %s", e.Text, e.Cause)
 			}
 		case read:
-			if c.counts["writes read"]++; e.Count == 0 {
+			if c.counts["writes read"]++; e.Count == 0 && !c.anyGivenUp(commits[e.Booking], e.Service) {
 				c.fail(readYourWrites, "", "%s did not find booking %s in %s's database", e.Node, e.Booking, e.Service)
 			}
 		}
@@ -116,6 +124,8 @@ func (c *checker) checkRuns(commits []*transaction, applied []string) {
 	for _, tx := range commits {
 		runs, callees = append(runs, tx.Runs...), append(callees, tx.Callees...)
 	}
+	applied, runs = c.keptRuns(commits, applied), c.keptRuns(commits, runs)
+	callees = slices.DeleteFunc(callees, func(service string) bool { return c.anyGivenUp(commits, service) })
 	tx := commits[0]
 	if tx.Runs != nil {
 		if !sameSet(applied, runs) {

@@ -11,6 +11,7 @@ import (
 const (
 	forgottenParts = "parts that a store forgot"
 	excusedVetoes  = "waits for an acceptor because a store contradicted itself"
+	lostKeys       = "keys that committed again after an operator had given them up"
 	keptParts      = "parts restored after the retention"
 )
 
@@ -81,4 +82,52 @@ func (c *checker) checkAwaited(tx *transaction, service string, inLedger bool) {
 	case e.Result == unapplied && inLedger && e.At-tx.Since < c.retention:
 		c.fail(resultKept, tx.Tx, "%s has applied its part, but Await said: %s", service, e.Text)
 	}
+}
+
+// givenUpAt returns when an operator accepted the loss that may have taken a service's part, if ever.
+func (c *checker) givenUpAt(tx *transaction, service string) time.Duration {
+	if !c.forgot(tx, service) {
+		return forever
+	}
+	ask, _ := tx.first(asked, service, "")
+	for _, e := range c.admissions[service] {
+		if e.Kind == admitted && e.At > ask.At {
+			return e.At
+		}
+	}
+	return forever
+}
+
+func (c *checker) anyGivenUp(commits []*transaction, service string) bool {
+	return slices.ContainsFunc(commits, func(tx *transaction) bool { return c.givenUpAt(tx, service) != forever })
+}
+
+// keyGivenUp reports whether the store that kept a commit's key had lost it, and had the operator's word, before it voted for another try.
+func (c *checker) keyGivenUp(commit, try *transaction) bool {
+	if len(c.storeLosses) == 0 {
+		return false
+	}
+	keeper := c.booking(commit.Booking).keyAt
+	vote, _ := try.first(voted, keeper, prepared)
+	return c.givenUpAt(commit, keeper) < vote.At
+}
+
+// keptRuns leaves out the runs of a booking whose parts have been given up.
+func (c *checker) keptRuns(commits []*transaction, runs []string) []string {
+	return slices.DeleteFunc(slices.Clone(runs), func(run string) bool {
+		return len(c.storeLosses) > 0 && c.anyGivenUp(commits, parseRun(run).service)
+	})
+}
+
+// excusedByLoss reports a call that returned after its key had been given up, or that could not get the result of a part which had been.
+func (c *checker) excusedByLoss(e event, commits []*transaction) bool {
+	for _, tx := range commits {
+		for service := range tx.Ops {
+			if c.givenUpAt(tx, service) < e.At && (service == c.booking(e.Booking).keyAt || e.Result == unapplied && e.Tx == tx.Tx) {
+				c.counts["calls for a booking that had been given up"]++
+				return true
+			}
+		}
+	}
+	return false
 }

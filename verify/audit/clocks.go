@@ -99,7 +99,7 @@ func (r *rig) jump(name string, wall, monotonic time.Duration) {
 // past every time-out, and past the retention. It ends with a restart of them all, on those clocks.
 func clocksJump(r *rig) {
 	const day = 24 * time.Hour
-	fast := r.shuffled(r.acceptors)[:r.Acceptors/2]
+	fast := r.shuffled(r.acceptors)[:r.mayBeDown()]
 	for _, sign := range []time.Duration{1, -1} {
 		for _, name := range r.shuffled(r.everybody()) {
 			r.jump(name, sign*time.Duration(1+r.random.IntN(400))*day, 0)

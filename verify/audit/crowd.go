@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -25,6 +26,9 @@ var loadScenarios = []scenario{
 	{"second-thread", settings{Rate: 1000, Threads: 4, Habits: habits{Unsaved: true}, MustSee: []string{"faults on a second thread", "ms on a survivor's second thread"}}, secondThread},
 	{"crowd", crowded(settings{}), hurtSoleCoordinator},
 	{"crowd-5", crowded(settings{Acceptors: 5}), hurtSoleCoordinator},
+	{"crowd-sockets", withSockets(crowded(settings{})), onSeveralSockets(hurtSoleCoordinator)},
+	{"crowd-sockets-steps-6", withSockets(inZones(6, crowded(settings{Habits: withBookings.Habits, MustSee: withBookings.MustSee}))), onSeveralSockets(hurtSoleCoordinator)},
+	{"crowd-sockets-slow", withSockets(settings{Stores: crowded(settings{}).Stores}), onSeveralSockets(slowSoleCoordinator)},
 	{"crowd-steps", crowded(settings{Habits: withBookings.Habits, MustSee: withBookings.MustSee}), hurtSoleCoordinator},
 }
 
@@ -42,8 +46,11 @@ const spinner = "spinner"
 
 // spin keeps a thread runnable for each processor. They run only when nothing else would, and so starve nobody.
 func spin(ctx context.Context) {
-	runtime.GOMAXPROCS(runtime.NumCPU() + 1)
-	for range runtime.NumCPU() {
+	stat, err := os.ReadFile("/proc/stat") // acceptors count the machine's processors, and not just those that they may use
+	must(err)
+	processors := strings.Count(string(stat), "\ncpu")
+	runtime.GOMAXPROCS(processors + 1)
+	for range processors {
 		go func() {
 			runtime.LockOSThread()
 			must(unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
@@ -122,6 +129,23 @@ func hurtSoleCoordinator(r *rig) {
 		r.resume(sole)
 		r.awaitSlack()
 		r.sleep(5, 6)
+	}
+}
+
+// slowSoleCoordinator throttles the acceptor on which every transaction depends, and counts how often the clients leave it.
+func slowSoleCoordinator(r *rig) {
+	r.start(spinner)
+	defer r.kill(spinner)
+	for range 3 {
+		func() {
+			sole := r.soleCoordinator()
+			defer r.throttle(sole)()
+			r.sleep(8, 9)
+			if r.soleCoordinator() != sole {
+				r.record.add(event{Kind: reached, Text: "slow coordinators left", Count: 1})
+			}
+		}()
+		r.sleep(3, 4)
 	}
 }
 

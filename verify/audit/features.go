@@ -139,7 +139,7 @@ func restartsInRetention(r *rig) {
 
 // minorityAndService kills a service while F acceptors are away, and the others have not restarted.
 func minorityAndService(r *rig) {
-	r.kill(r.shuffled(r.acceptors)[:r.Acceptors/2]...)
+	r.kill(r.shuffled(r.acceptors)[:r.mayBeDown()]...)
 	for _, service := range r.shuffled(r.services())[:2] {
 		r.sleep(3, 4)
 		r.kill(service)

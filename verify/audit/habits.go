@@ -28,11 +28,15 @@ type habits struct {
 	Bookings bool
 	// LateKeys has each booking ask for its results again just before the retention ends, and not otherwise.
 	LateKeys bool
+	// RetriedKeys has each key tried three times more, in the two seconds after its commit.
+	RetriedKeys bool
+	// Hot gives every order the same key.
+	Hot bool
 	// Slow has the first service take slowness over every Prepare.
 	Slow bool
 	// SlowToRecover has the first service take slowRecovery over every Recover.
 	SlowToRecover bool
-	// Joined makes the steps at services on PostgreSQL and MariaDB through HTTP calls.
+	// Joined makes the steps at services on a database through HTTP calls.
 	Joined bool
 	// Scarce has a quarter of the other orders ask for a slot.
 	Scarce bool

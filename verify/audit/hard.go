@@ -33,10 +33,10 @@ func everywhere(name string, s settings, script func(*rig)) []scenario {
 	return []scenario{{name, s, script}, {name + "-5", five, script}, {"sql-" + name, sql, script}, {"agent-" + name, agent, script}}
 }
 
-// around splits the acceptors other than one into two sets of F. Either is a bare majority with it.
+// around splits the acceptors other than one into two sets of F. The group is a bare majority without either.
 func (r *rig) around(pivot string) (ignorant, knowing []string) {
 	others := slices.DeleteFunc(r.shuffled(r.acceptors), func(name string) bool { return name == pivot })
-	return others[:len(others)/2], others[len(others)/2:]
+	return others[:len(others)/2], others[(len(others)+1)/2:]
 }
 
 // blackOut has one bare majority decide, kills everything, and brings back the other. The only
@@ -49,7 +49,7 @@ func (r *rig) blackOut(victim, way string) {
 		r.kill(r.everybody()...)
 		r.mend()
 	})
-	r.start(slices.Concat(ignorant, r.users())...)
+	r.start(slices.Concat(ignorant, without(r.acceptors, knowing), r.users())...)
 	r.sleep(8, 9)
 	r.start(knowing...)
 }
@@ -117,7 +117,7 @@ func forgottenAborts(r *rig) {
 		r.record.add(event{Kind: unstuck, Node: service, Since: now()})
 		r.mend()
 		map[string]func(string){"old": r.startOld, "empty": r.startEmpty}[way](victim)
-		r.start(slices.Concat(ignorant, r.users())...)
+		r.start(slices.Concat(ignorant, without(r.acceptors, knowing), r.users())...)
 		r.sleep(7, 8)
 		r.start(knowing...)
 		r.sleep(2, 3)
@@ -198,7 +198,7 @@ func unsentLookups(r *rig) {
 func resubmission(r *rig) {
 	r.sleep(7, 8)
 	for _, hurt := range []func(...string){func(...string) {}, r.kill, r.pause, r.isolate} {
-		service, victims := r.anyOf(r.services()), r.shuffled(r.acceptors)[:r.Acceptors/2]
+		service, victims := r.anyOf(r.services()), r.shuffled(r.acceptors)[:r.mayBeDown()]
 		r.jam(service)
 		r.sleep(2, 2.9)
 		hurt(victims...)

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 
 // joins reports whether a service takes its steps as calls of its own, as docs/guides/joining.md has it.
 func (s settings) joins(service string) bool {
-	return s.Habits.Joined && (s.Stores[service] == "postgres" || s.Stores[service] == "mariadb")
+	return s.Habits.Joined && slices.Contains([]string{"postgres", "mariadb", "reserve"}, s.Stores[service])
 }
 
 // An application is the ordinary database/sql code behind a service's joined calls.
@@ -30,7 +31,8 @@ type application struct {
 	name, driver string
 	db           *sql.DB
 	record       *recorder
-	events       *publisher // if it has an outbox
+	events       *publisher          // if it has an outbox
+	reserves     *keelwright.Service // in place of db, on the reservation store
 }
 
 func insertion(run string) string {
@@ -40,6 +42,9 @@ func insertion(run string) string {
 // book makes one entry in the ledger, and returns it.
 func (a application) book(ctx context.Context, payload []byte) (string, error) {
 	text := runOf(payload, a.name)
+	if a.reserves != nil {
+		return text, a.reserve(ctx, text)
+	}
 	insert := insertion(text)
 	if a.Seats && rand.N(3) == 0 {
 		if err := a.sellSeat(ctx); err != nil {
@@ -66,10 +71,15 @@ func (a application) book(ctx context.Context, payload []byte) (string, error) {
 }
 
 // serveJoined answers such calls until the process ends.
-func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.Service, st sqlStore) (err error) {
-	app := application{habits: h, record: w.record, name: w.record.node, driver: st.driver, db: st.WorkStore.(interface {
-		DB(*keelwright.Service) *sql.DB
-	}).DB(service)}
+func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.Service, st store) (err error) {
+	app := application{habits: h, record: w.record, name: w.record.node}
+	if st, ok := st.(sqlStore); ok {
+		app.driver, app.db = st.driver, st.WorkStore.(interface {
+			DB(*keelwright.Service) *sql.DB
+		}).DB(service)
+	} else {
+		app.reserves = service
+	}
 	if h.Events {
 		if app.events, err = startPublisher(ctx, app.db, w); err != nil {
 			return err
@@ -86,7 +96,7 @@ func serveJoined(ctx context.Context, h habits, w *watched, service *keelwright.
 	}
 	routes := kwhttp.Install(&http.Server{Handler: http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) {
 		payload, err := io.ReadAll(req.Body)
-		if err == nil && h.Halfway && rand.N(8) == 0 {
+		if err == nil && h.Halfway && app.db != nil && rand.N(8) == 0 {
 			app.stopHalfway(rw, req, payload)
 			return
 		}

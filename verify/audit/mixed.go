@@ -56,7 +56,7 @@ var withSQLReplicas = settings{
 
 // chaosAndBadDisks has the same F acceptors come back with a bad disk again and again, each time in the midst of other faults.
 func chaosAndBadDisks(r *rig) {
-	victims := r.shuffled(r.acceptors)[:r.Acceptors/2]
+	victims := r.shuffled(r.acceptors)[:r.mayBeOld()]
 	r.amidChaos(victims, func(name string) func() {
 		way := r.anyOf([]string{"old", "old", "empty"})
 		r.snapshot(name)
@@ -98,7 +98,7 @@ func (r *rig) amidChaos(victims []string, copyOf func(name string) (comeBack fun
 			}[r.random.IntN(5)]()
 		}
 		r.sleep(0.2, 1)
-		away := spare(r.acceptors)[:r.Acceptors/2]
+		away := spare(r.acceptors)[:r.mayBeDown()]
 		r.kill(slices.Concat(victims, away)...)
 		comeBack = append(comeBack, r.mend)
 		for _, name := range slices.DeleteFunc(hurt, func(name string) bool { return slices.Contains(away, name) }) {

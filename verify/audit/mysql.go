@@ -12,6 +12,33 @@ import (
 
 const mysqlPrograms = "KEELWRIGHT_TEST_MYSQL_BIN"
 
+// mysqlScenarios put MySQL where others have MariaDB.
+var mysqlScenarios = []scenario{
+	{"mysql-replicas", onMySQL(withSQLReplicas), replicasAndServers},
+	{"mysql-crashes", onMySQL(withSQLReplicas), serverCrashes},
+	{"mysql-failover", onMySQL(withMariaDBStandby), mariaDBFailover},
+	{"mysql-steps-chaos", onMySQL(withSQLBookings), chaos},
+	{"mysql-joined-halfway", onMySQL(joinedWith(habits{Halfway: true})).seeing(haltedInEveryWay()...), chaos},
+	{"mysql-joined-locks", onMySQL(joinedWith(habits{Seats: true})).seeing("sailings sold out"), blackout},
+	{"mysql-hung", onMySQL(evictingSQL), hungHandlers},
+	{"mysql-unsafe-servers", onMySQL(onEveryDatabase).seeing("servers that stopped syncing"), unsafeServers},
+}
+
+func onMySQL(s settings) settings {
+	s.MySQL = true
+	return s
+}
+
+// serverCrashes kills a server while it holds dozens of parts, all of which its recovery must keep.
+func serverCrashes(r *rig) {
+	for range 5 {
+		r.jam("yard")
+		r.sleep(0.3, 0.6)
+		r.crashServer("vessel", func() { r.unjam("yard") })
+		r.sleep(6, 7)
+	}
+}
+
 var mysqlWords = strings.NewReplacer("CHANGE MASTER", "CHANGE REPLICATION SOURCE", "MASTER_USE_GTID = no", "SOURCE_AUTO_POSITION = 1",
 	"MASTER", "SOURCE", "-master-", "-source-", "SLAVE", "REPLICA", "Slave", "Replica", "-slave-", "-replica-",
 	"--enforce_storage_engine=InnoDB", "--disabled_storage_engines=ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MRG_MYISAM,MyISAM",

@@ -47,5 +47,5 @@ var rules = []string{
 	lastResort, drains, catchesUp, stallsCostTime, keepsRunning, exercised,
 	oneCommit, sawWhatCommits, errorIsFinal, resultKept, readYourWrites, leaseEnds, neverOversold, resultInTime,
 	waitsASecond, ticketOnce, publishedIfCommitted, inKeyOrder, keptSecret, splitIsLogged, safeVote, slowAlone,
-	lossRefused, needsNoOperator, foreignParts, wholeHandler, keyIsPrivate,
+	lossRefused, needsNoOperator, foreignParts, wholeHandler, keyIsPrivate, noFrozenLock,
 }

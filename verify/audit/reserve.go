@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -88,6 +89,19 @@ func openReserve(dir, service string) (store, error) {
 		return obey(ctx, o, time.Sleep)
 	}, changes...)
 	return reserveStore{s, source}, err
+}
+
+// reserve is a joined handler's work. It makes the run's entry, and sometimes takes a slot too, or fails after that.
+func (a application) reserve(ctx context.Context, run string) error {
+	err := reserve.Add(ctx, a.reserves, func(hold *reserve.Hold) { hold.Insert(ledger, keelwright.ID{}.String(), run) })
+	if err == nil && rand.N(4) == 0 {
+		err = reserve.Add(ctx, a.reserves, func(hold *reserve.Hold) { sellSlot(hold, time.Now().Unix()%sailings, false) })
+	}
+	if err == nil && a.Halfway && rand.N(10) == 0 {
+		a.record.add(event{Kind: halted, Booking: parseRun(run).work, Text: run, Cause: handlerFailed})
+		return errors.New("failed on purpose")
+	}
+	return err
 }
 
 func (s reserveStore) entries(each func(keelwright.ID, string)) error {

@@ -36,8 +36,15 @@ var restoreScenarios = []scenario{
 	{"last-commits-lost-5", settings{Acceptors: 5, MustSee: []string{lossesRefused}}, lastCommitsLost},
 	{"agent-last-commits-lost", throughAgents.seeing(lossesRefused), lastCommitsLost},
 	{"sql-lagging-standby", settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "yard": "embedded"}, MustSee: []string{lossesRefused}}, laggingStandbys},
+	{"steps-last-commits-lost", retryingKeys(withBookings), lastCommitsLost},
+	{"sql-steps-lagging-standby", retryingKeys(settings{Rate: 200, Stores: map[string]string{"billing": "postgres", "yard": "embedded"}}), laggingStandbys},
 	{"other-cluster", settings{}.seeing(straysRefused, "parts restored"), otherCluster},
 	{"sql-other-cluster", onDatabases.seeing(straysRefused, "parts restored"), otherCluster},
+}
+
+func retryingKeys(s settings) settings {
+	s.Habits.Bookings, s.Habits.RetriedKeys, s.MustSee = true, true, []string{lossesRefused, lostKeys, "keys repeated"}
+	return s
 }
 
 // What takes a store's place, or stands beside it.

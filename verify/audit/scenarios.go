@@ -28,7 +28,7 @@ var (
 var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "client-1"}, MustSee: []string{"cause given by the agent"}}
 
 // scenarios has the longest first, roughly.
-var scenarios = slices.Concat(libraryScenarios, loadScenarios, hardScenarios, upgradeScenarios, featureScenarios, restoreScenarios, sqlScenarios, operatorScenarios, mixedScenarios, []scenario{
+var scenarios = slices.Concat(libraryScenarios, loadScenarios, evenScenarios, mysqlScenarios, strainScenarios, hardScenarios, upgradeScenarios, featureScenarios, restoreScenarios, sqlScenarios, operatorScenarios, mixedScenarios, []scenario{
 	{"groups", settings{}, growAndShrink},
 	{"groups-cancel", settings{}, mistypedGroup},
 	{"force", settings{MustSee: []string{"forced committed", "forced aborted", "forced refused"}}, lostMajority},
@@ -78,7 +78,7 @@ func slice(r *rig) {
 
 // minority takes F acceptors away in each way, for longer than P4 allows anyone to wait.
 func minority(r *rig) {
-	victims := func() []string { return r.shuffled(r.acceptors)[:r.Acceptors/2] }
+	victims := func() []string { return r.shuffled(r.acceptors)[:r.mayBeDown()] }
 	v := victims()
 	r.kill(append(v, r.clients[0])...)
 	r.sleep(7, 8)
@@ -198,7 +198,7 @@ func blackoutAndLate(r *rig) {
 		r.awaitSlack()
 	}
 	r.sleep(6, 7)
-	for i, victims := range [][]string{a[:r.Acceptors/2], a, r.everybody()} {
+	for i, victims := range [][]string{a[:r.mayBeDown()], a, r.everybody()} {
 		r.start(s...)
 		r.awaitSlack()
 		r.sleep(6, 7)

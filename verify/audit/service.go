@@ -251,7 +251,7 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 		},
 	}))
 	if err == nil && s.joins(service) {
-		err = serveJoined(ctx, s.Habits, w, running, st.(sqlStore))
+		err = serveJoined(ctx, s.Habits, w, running, st)
 	}
 	if err == nil {
 		err = running.Wait()

@@ -76,7 +76,7 @@ func nextBadDisk(r *rig) {
 }
 
 // replacedReturns brings back a machine that was dead, and one that was paused, while they were replaced.
-// Each would make a majority with the one member that is left running, which nobody may then act on.
+// Each would make a majority with the members that are left running, which nobody may then act on.
 func replacedReturns(r *rig) {
 	a := r.shuffled(r.acceptors)
 	for i, hurt := range []func(...string){r.kill, r.pause} {
@@ -86,7 +86,7 @@ func replacedReturns(r *rig) {
 		r.sleep(1, 2)
 		r.replace(name)
 		r.awaitSlack()
-		r.kill(name, a[2], r.clients[0])
+		r.kill(slices.Concat([]string{name}, a[2:2+r.mayBeDown()], r.clients[:1])...)
 		r.start(r.clients[0])
 		if old.exited() {
 			old = r.spawn(oldName, true, exec.Command(r.binary, "serve", "--profile", oldProfile))

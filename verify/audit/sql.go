@@ -10,6 +10,8 @@ var sqlScenarios = []scenario{
 	{"joined-grpc-halfway", joinedWith(habits{Halfway: true, GRPC: true}).seeing(haltedBy(handlerFailed), haltedBy(handlerPanicked)), chaos},
 	{"joined-events", replicas(joinedWith(habits{Events: true})).seeing("events published"), relaysFail},
 	{"joined-locks", joinedWith(habits{Seats: true}).seeing("sailings sold out"), blackout},
+	{"joined-reserve-halfway", reserving(habits{Halfway: true}).seeing(haltedBy(handlerFailed)), chaos},
+	{"joined-reserve-replicas", reserving(habits{}), replicasAndServers},
 	{"sql-unplugged", linked(replicas(withSQLBookings)), replicasLoseDatabases},
 	{"reserve-unplugged", linked(withReservations), replicasLoseDatabases},
 	{"sql-failover", withStandbys, failovers},
@@ -37,6 +39,12 @@ func joinedWith(h habits) settings {
 	s := withJoinedCalls
 	s.Habits = h
 	s.Habits.Bookings, s.Habits.Joined = true, true
+	return s
+}
+
+func reserving(h habits) settings {
+	s := joinedWith(h)
+	s.Stores, s.Habits.Scarce, s.MustSee = withReservations.Stores, true, []string{"bookings committed", "keys repeated", "writes read", "sailings sold out"}
 	return s
 }
 

@@ -165,9 +165,11 @@ func (tl *timeline) good(start time.Duration, n need) bool {
 // hasMajority counts up to F bad disks like any others, since the participants make up for them.
 // They cannot if the caller does not name them, and nothing is promised of more bad disks.
 // The whole group, even with its bad disks, makes up for a first service that does not exist.
+// In an even group no bad disk counts, and a bare majority can do all that the whole group can.
 func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration, n need) bool {
 	bad := slices.DeleteFunc(slices.Clone(group), func(m *member) bool { return tl.hasDisk(m, n.minted, start) })
-	if len(bad) <= len(group)/2 && (!n.mayBeLost || n.noFirst) {
+	even := len(group)%2 == 0
+	if !even && len(bad) <= len(group)/2 && (!n.mayBeLost || n.noFirst) {
 		bad = nil
 	}
 	majority := len(group)/2 + 1
@@ -181,7 +183,8 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				names = append(names, m.name)
 			}
 		}
-		if !ok || !fs.talkToAll(n.asker, names) || (n.noFirst || n.wholeGroup) && len(names) < len(group) {
+		whole := even || len(names) == len(group)
+		if !ok || !fs.talkToAll(n.asker, names) || (n.noFirst || n.wholeGroup) && !whole {
 			continue
 		}
 		present, wanted := 0, len(n.services)
@@ -190,7 +193,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				present++
 			}
 		}
-		if n.fewest && len(names) == len(group) && !(n.unsaved && tl.majorityRestarted(group, n.minted, start+goodSpell)) {
+		if n.fewest && whole && !(n.unsaved && tl.majorityRestarted(group, n.minted, start+goodSpell)) {
 			wanted = 0
 		} else if n.fewest && !restarted && (n.first == "" || fs.talkToAll(n.first, names)) {
 			wanted = 1
@@ -200,6 +203,16 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 		}
 	}
 	return false
+}
+
+// onlyEven reports whether every group that could have had a transaction at that time has four or six members.
+func (tl *timeline) onlyEven(at time.Duration) bool {
+	for _, group := range tl.groups {
+		if len(group)%2 == 1 && group[0].joined <= at && at < group[0].retired {
+			return false
+		}
+	}
+	return len(tl.groups) > 0
 }
 
 // majorityRestarted reports whether most of a group restarted in the stretch, before it had caught up with the first restart.

@@ -36,6 +36,9 @@ func (c *checker) minted(tx *transaction) time.Duration {
 	if tx.Tx == "" { // Begin failed
 		return tx.Since
 	}
+	if c.onlyEven(tx.At) { // no service makes up for a disk there, so the guarantees' own dating applies
+		return c.epochs[epochOf(tx.Tx)]
+	}
 	return max(tx.Since, c.epochs[epochOf(tx.Tx)])
 }
 
@@ -85,7 +88,7 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	}
 	c.slowestAnswer = max(c.slowestAnswer, wait)
 	if wait <= goodSpell {
-		c.checkNeedless(tx, fmt.Sprint(e.Kind, " ", e.Result), from, e.At, n)
+		c.checkNeedless(tx, noNeedlessWait, fmt.Sprint(e.Kind, " ", e.Result), from, e.At, n)
 		return
 	}
 	c.fail(ruleFor(tx, answered), tx.Tx, "%s %s %s after %v, the last %v with a majority%s", e.Node, e.Kind, e.Result, e.At-from, wait, c.machineDuring(e.At-wait, e.At))
@@ -119,7 +122,7 @@ func ruleFor(tx *transaction, rule string) string {
 
 // checkNeedless holds a wait that P4 allows, because a service is out, to the guarantees' list of
 // the cases in which Keelwright waits.
-func (c *checker) checkNeedless(tx *transaction, what string, from, to time.Duration, n need) {
+func (c *checker) checkNeedless(tx *transaction, rule, what string, from, to time.Duration, n need) {
 	n = withFewest(n)
 	wait := c.waited(from, to, n)
 	if wait > goodSpell && tx.Service != noSuchService {
@@ -130,7 +133,7 @@ func (c *checker) checkNeedless(tx *transaction, what string, from, to time.Dura
 		}
 	}
 	if wait > goodSpell {
-		c.fail(ruleFor(tx, noNeedlessWait), tx.Tx, "%s %s after %v, the last %v with a quorum%s", n.asker, what, to-from, wait, c.machineDuring(to-wait, to))
+		c.fail(ruleFor(tx, rule), tx.Tx, "%s %s after %v, the last %v with a quorum%s", n.asker, what, to-from, wait, c.machineDuring(to-wait, to))
 	}
 }
 
@@ -207,10 +210,10 @@ func (c *checker) refusedUnfairly(tx *transaction, e event) bool {
 }
 
 // refusedForAStall reports a refusal of a call that would have waited its full second, when the last five
-// have seen no flood, no restart, and no outage but a stall.
+// have seen no flood, no restart, and no outage but a stall. With a single row for everybody, the overload never ends.
 func (c *checker) refusedForAStall(tx *transaction, e event) bool {
 	from := e.Since - goodSpell
-	if e.Wait < 2*time.Second || e.Cause == keelwright.CauseStale.String() || c.everyDiskLost(c.minted(tx), e.At) ||
+	if c.habits.Hot && e.Cause == keelwright.CauseBusy.String() || e.Wait < 2*time.Second || e.Cause == keelwright.CauseStale.String() || c.everyDiskLost(c.minted(tx), e.At) ||
 		slices.ContainsFunc(c.upsets, func(t time.Duration) bool { return from < t && t < e.At }) {
 		return false
 	}

@@ -1,0 +1,30 @@
+//go:build linux
+
+package main
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAnEvenGroupIsExcusedLess(t *testing.T) {
+	const (
+		three  = "0 a0 joined; 0 a1 joined; 0 a2 joined; 0.1 a0 booted; 0.1 a1 booted; 0.1 a2 booted;"
+		four   = three + "0 a3 joined; 0.1 a3 booted;"
+		held   = "10 c begun z=1; 10.2 s locked; 20 s released aborted;"
+		frozen = held + "9 z down; 9 a0 down; 11 a1 booted;"
+	)
+	for _, c := range []struct{ name, record, odd, even string }{
+		{"a zone is down", frozen, "", noFrozenLock},
+		{"and one more acceptor", frozen + "11 a2 down", "", ""},
+		{"or a majority has restarted", frozen + "11 a2 booted; 11 a3 booted", "", ""},
+		{"a bad disk is needed", held + "9 a0 down; 11 a1 disk-lost", locksFreed, ""},
+		{"or is not", held + "11 a1 disk-lost", locksFreed, locksFreed},
+		{"a lookup has no service to ask", typoLookup + "9 a0 down", "", answeredTypo},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			expectViolations(t, parse(t, three+c.record), settings{Retention: time.Minute}, c.odd)
+			expectViolations(t, parse(t, four+c.record), settings{Retention: time.Minute}, c.even)
+		})
+	}
+}
