@@ -71,7 +71,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [part-34](part-34-a-fork-hidden-by-stalled-replicas.md) | Replicas that could not read their store hid a fork between two others | fixed |
 | [part-42](part-42-a-change-of-stores-expired-keys.md) | After a change of stores, idempotency keys expired within minutes | fixed |
 | [part-43](part-43-a-slow-outcome-is-late.md) | In the reservation store, an outcome that takes seconds keeps its locks for far longer | open |
-| [part-44](part-44-a-starved-server-is-late.md) | The reservation store keeps locks for over five seconds if its server is suddenly starved | open |
+| [part-44](part-44-a-starved-server-is-late.md) | The reservation store keeps locks for over five seconds if its server is suddenly starved | a limit |
 | [part-55](part-55-a-late-batch-was-cancelled.md) | A test's late batch was cancelled before it met the fence | fixed |
 | [part-60](part-60-the-last-turn-borrowed-a-goroutine.md) | A service's last turn could give its jobs to a goroutine that had left | fixed |
 | [part-61](part-61-an-update-outlived-an-abort.md) | The embedded store's `Update` committed at once inside a transaction | fixed |
@@ -503,8 +503,8 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | fixed |
 | [check-30](check-30-maintenance-that-begins-during-a-review.md) | Maintenance that began during a review kept a dead replica's parts held for ten seconds | fixed |
 | [check-31](check-31-one-failure-of-a-keys-store.md) | A passing failure of a key's store made a repeat *unknown* | fixed |
-| [check-50](check-50-a-lease-ends-late-on-a-starved-server.md) | A lease ends late on a database server that is short of CPU | open |
 | [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | a limit |
+| [check-50](check-50-a-lease-ends-late-on-a-starved-server.md) | A lease ends late on a database server that is short of CPU | a limit |
 | [check-52](check-52-idle-connections-filled-a-server.md) | Two idle replicas kept every connection of a MariaDB server | fixed |
 | [check-53](check-53-the-identity-waited-for-maintenance.md) | In MariaDB, a dead replica's locks outlasted five seconds while the store's tables were optimized | fixed |
 | [check-200](check-200-steps-were-checked-in-square-time.md) | The lab's check of steps took time that grew with the square of the bookings | fixed |

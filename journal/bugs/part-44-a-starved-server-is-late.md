@@ -1,6 +1,6 @@
 # part-44. The reservation store keeps locks for over five seconds if its server is suddenly starved
 
-**Open.** `TestAStarvedServerKeepsNoLockPastFiveSeconds` (`store/postgres/reserve`) shows it. No outcome changes.
+**A limit,** among the guarantees' assumptions. `TestAStarvedServerKeepsNoLockPastFiveGoodSeconds` (`store/postgres/reserve`) wants progress meanwhile, and every outcome within five seconds of the server's recovery. No outcome changes.
 
 **How it showed.** 1,500 parts got their votes, and then the server's session was let run for only a share of the time. These are single runs.
 

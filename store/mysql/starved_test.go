@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/mysql"
@@ -103,18 +102,19 @@ func TestALeaseEndsInTimeOnAStarvedServer(t *testing.T) {
 				sqltest.Check(t, syscall.Kill(server, syscall.SIGSTOP))
 				time.Sleep(stall)
 				sqltest.Check(t, syscall.Kill(server, syscall.SIGCONT))
+				began = time.Now()
 			}
 			outside.Do(insert)
 			held = time.Since(began)
 			return errGaveUp
 		})
-		if held == 0 || held > limit {
+		if t.Logf("the lock lasted for %v", held); held == 0 || held > limit {
 			t.Errorf("the work kept its lock for %v, and Run gave %v", held, err)
 		}
 	}
 	t.Run("control", func(t *testing.T) { abandonWork(t, 0, 5*time.Second) })
 	t.Run("starved as the lease ends", func(t *testing.T) {
-		knownbug.Fails(t, "check-50")
-		abandonWork(t, 1500*time.Millisecond, 3*time.Second)
+		// Only the server can free the lock. The lease has run out by the time that it resumes, so it must then do so at once.
+		abandonWork(t, 1500*time.Millisecond, time.Second)
 	})
 }

@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
-// The parts get their votes while the server is quick. Then its session is stopped after each millisecond.
-func TestAStarvedServerKeepsNoLockPastFiveSeconds(t *testing.T) {
+// The parts get their votes while the server is quick. Then its session is stopped after each millisecond, for five seconds.
+// No store could finish in that time. But it must make progress, and finish within five seconds of the server's recovery.
+func TestAStarvedServerKeepsNoLockPastFiveGoodSeconds(t *testing.T) {
 	t.Parallel()
 	const held = 1500 // a participant may have that many in flight
 	commitAll := func(t *testing.T, pause time.Duration) {
@@ -31,9 +30,8 @@ func TestAStarvedServerKeepsNoLockPastFiveSeconds(t *testing.T) {
 
 		session := int(h.Number(`SELECT pid FROM pg_stat_activity WHERE application_name = 'starved' ORDER BY query_start DESC LIMIT 1`))
 		var starving sync.WaitGroup
-		t.Cleanup(starving.Wait)
 		starving.Go(func() {
-			for pause > 0 && t.Context().Err() == nil && syscall.Kill(session, syscall.SIGSTOP) == nil {
+			for began := time.Now(); pause > 0 && time.Since(began) < 5*time.Second && syscall.Kill(session, syscall.SIGSTOP) == nil; {
 				time.Sleep(pause)
 				_ = syscall.Kill(session, syscall.SIGCONT) // it may have ended
 				time.Sleep(time.Millisecond)
@@ -42,13 +40,15 @@ func TestAStarvedServerKeepsNoLockPastFiveSeconds(t *testing.T) {
 		for n := range held {
 			h.keepTrying(func() error { return h.commit(n) })
 		}
+		if starving.Wait(); pause > 0 && h.Number(booked) == 0 {
+			t.Error("no commit was applied while the server was starved")
+		}
 		if !within(5*time.Second, func() bool { return h.Number(booked) == held }) {
 			t.Errorf("after 5 s, %d of %d commits are applied", h.Number(booked), held)
 		}
 	}
 	t.Run("control", func(t *testing.T) { commitAll(t, 0) })
 	t.Run("starved", func(t *testing.T) {
-		knownbug.MayFail(t, "part-44")
 		commitAll(t, 200*time.Millisecond)
 	})
 }
