@@ -3,7 +3,6 @@ package keelwright
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -20,17 +19,23 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 		return ID{}, err
 	}
 	if c.conn.Full() { // before the id is made, which is most of a refusal's cost
-		return ID{}, &RefusedError{Cause: CauseBusy, RetryAfter: client.Overloaded.RetryAfter}
+		return ID{}, noTurn()
 	}
 	c.conn.Retries.Earn()
 	avoid := sdk.NoGroup
 	for try := uint8(0); ; try++ {
+		turn, ok := c.conn.Turns.Take(ctx, own, try)
+		if !ok {
+			return ID{}, noTurn()
+		}
 		t, err := c.begin(ctx, protocol.Submit{Ops: own, Retries: try}, false, avoid)
 		if err != nil {
+			c.conn.Turns.End(turn, sdk.Ending{})
 			return ID{}, err
 		}
 		began := time.Now()
 		err = c.Submit(ctx, t)
+		c.conn.Turns.End(turn, endingOf(err))
 		if group := t.submit.ID.Epoch.Series.Group(); err != nil && avoid == sdk.NoGroup && c.worthAnotherGroup(group, err) && try+1 < sdk.MaxTries {
 			avoid = group
 			continue
@@ -41,9 +46,20 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 		select {
 		case <-ctx.Done():
 			return t.ID(), err
-		case <-time.After(rand.N(1 + min(time.Since(began), sdk.MaxBackOff)*time.Duration(try))):
+		case <-time.After(sdk.BackOff(time.Since(began), try)):
 		}
 	}
+}
+
+// noTurn is the error of a try for which the client has no room.
+func noTurn() error { return &RefusedError{Cause: CauseBusy, RetryAfter: client.Overloaded.RetryAfter} }
+
+// endingOf takes the result of a try.
+func endingOf(err error) sdk.Ending {
+	if aborted, ok := errors.AsType[*AbortedError](err); ok && aborted.Cause == CauseConflict {
+		return sdk.Ending{Conflict: true, Service: aborted.Service}
+	}
+	return sdk.Ending{Committed: err == nil}
 }
 
 // worthRetrying reports whether the same work is likely to commit if it is tried again now.
@@ -54,7 +70,7 @@ func (c *Client) worthRetrying(err error, retries uint8) bool {
 	if aborted, ok := errors.AsType[*AbortedError](err); ok {
 		switch aborted.Cause {
 		case CauseConflict:
-			return c.conn.Retries.Spend(retries)
+			return c.conn.MayRetry(retries)
 		case CauseAbandoned, CauseStale, CauseUnreachable, CauseNoQuorum: // it took a majority to abort it
 			return true
 		case CauseBusy: // it failed over to a full coordinator, and the next try can wait for room

@@ -15,8 +15,8 @@ const drainTimeout = 5 * time.Second
 const (
 	// MaxTries bounds the tries of one piece of work, so that a caller hears of a lasting conflict soon.
 	MaxTries = 8
-	// MaxBackOff bounds the random pause before a retry, for each try so far.
-	MaxBackOff = 10 * time.Millisecond
+	// firstBackOff bounds the random pause before the second retry. It doubles for each after that.
+	firstBackOff = 10 * time.Millisecond
 
 	// MaxOverruns bounds the tries that outlast their lease. The first may have met a stall, but a second means
 	// that the function is too slow, and each has held its locks for the whole lease.
@@ -26,6 +26,16 @@ const (
 	retryCost = 3
 	// budgetPerTry lets a burst of 32 retries through for each try that the work has left.
 	budgetPerTry = 32 * retryCost
+)
+
+// Queueing for hot rows (turns.go).
+const (
+	// A queue of shortQueue takes newcomers however slowly it moves. A longer one refuses them once its first has waited for flow.RetryAfterPause.
+	shortQueue = 64
+	// longestForATurn is as long as a transaction may wait in the client's line.
+	longestForATurn = 2 * time.Second
+	// With fewer tries in flight than a store has connections, a retry needs no budget.
+	fewTries = 16
 )
 
 // Ending a call (client.go, requests.go).

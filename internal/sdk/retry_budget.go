@@ -1,7 +1,9 @@
 package sdk
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
+	"time"
 )
 
 // A RetryBudget keeps retries from multiplying the load when many transactions want more than a
@@ -24,3 +26,12 @@ func (b *RetryBudget) Spend(retries uint8) bool {
 	b.spent.Add(retryCost)
 	return true
 }
+
+// BackOff is the pause after a try that took so long, of work that had had so many retries. Clients know nothing of
+// each other, so it is this that thins them out when they all want the same rows.
+func BackOff(took time.Duration, retries uint8) time.Duration {
+	return rand.N(1 + min(took, firstBackOff)*(1<<retries-1))
+}
+
+// MayRetry reports whether work that has met a conflict after so many retries may have another.
+func (c *Client) MayRetry(retries uint8) bool { return c.Turns.Few() || c.Retries.Spend(retries) }

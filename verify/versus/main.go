@@ -32,14 +32,14 @@ var systems = map[string]system{}
 
 // settings are those of one trial. The flags give the defaults, and a trial's name may change them.
 type settings struct {
-	Rates                                       string
-	Warmup, Duration, Settle                    time.Duration
-	Delay, LockTimeout                          time.Duration
-	Skew                                        float64
-	Items, Servers, Handlers, MaxActive, Tables int
-	LogSize                                     int
-	Seed                                        uint64
-	Census, Sample                              bool
+	Rates                                                string
+	Warmup, Duration, Settle                             time.Duration
+	Delay, LockTimeout                                   time.Duration
+	Skew                                                 float64
+	Items, Servers, Handlers, MaxActive, Tables, Clients int
+	LogSize                                              int
+	Seed                                                 uint64
+	Census, Sample                                       bool
 }
 
 var defaults = settings{Rates: "x16/up", Warmup: 500 * time.Millisecond, Duration: 2 * time.Second, Settle: 30 * time.Second,
@@ -53,6 +53,7 @@ func (s *settings) define(f *flag.FlagSet) {
 	f.DurationVar(&s.Delay, "delay", s.Delay, "time added to each round trip to a database")
 	f.DurationVar(&s.LockTimeout, "lock-timeout", s.LockTimeout, "longest wait for a row (default: the interface's own)")
 	f.Float64Var(&s.Skew, "skew", s.Skew, "Zipf exponent of the rows; 0 is uniform")
+	f.IntVar(&s.Clients, "clients", s.Clients, "Keelwright clients over which the bookings are spread (default 1)")
 	f.IntVar(&s.Items, "items", s.Items, "rows of stock at each service")
 	f.IntVar(&s.Servers, "servers", s.Servers, "servers over which the services' databases are spread")
 	f.IntVar(&s.Handlers, "handlers", s.Handlers, "a service's connections for new work (default: the interface's own)")

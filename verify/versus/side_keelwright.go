@@ -94,24 +94,33 @@ func outcomeOf(err error) (outcome, error) {
 	return failed, err
 }
 
+// dialClients returns the client for each booking. They know nothing of each other, as if each had a process.
+func dialClients(o order) (_ func(booking) *keelwright.Client, err error) {
+	clients := make([]*keelwright.Client, max(o.Settings.Clients, 1))
+	for i := 0; i < len(clients) && err == nil; i++ {
+		clients[i], err = keelwright.Dial(context.Background(), o.Profile)
+	}
+	return func(b booking) *keelwright.Client { return clients[b.ID%len(clients)] }, err
+}
+
 // dialWhole makes each booking with one Commit.
 func dialWhole(o order) (booker, error) {
-	client, err := keelwright.Dial(context.Background(), o.Profile)
+	client, err := dialClients(o)
 	return func(ctx context.Context, b booking) (outcome, error) {
 		ops := make([]keelwright.Op, len(b.Parts))
 		for i, p := range b.Parts {
 			ops[i] = keelwright.Op{Service: serviceName(p.Service), Payload: payload(b, p)}
 		}
-		_, err := client.Commit(ctx, ops...)
+		_, err := client(b).Commit(ctx, ops...)
 		return outcomeOf(err)
 	}, err
 }
 
 // dialRun makes each booking in Run, with one call after another.
 func dialRun(o order, call caller) (booker, error) {
-	client, err := keelwright.Dial(context.Background(), o.Profile)
+	client, err := dialClients(o)
 	return func(ctx context.Context, b booking) (outcome, error) {
-		_, err := client.Run(ctx, func(ctx context.Context) error { return call.inTurn(ctx, b) })
+		_, err := client(b).Run(ctx, func(ctx context.Context) error { return call.inTurn(ctx, b) })
 		return outcomeOf(err)
 	}, err
 }

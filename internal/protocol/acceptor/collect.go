@@ -158,7 +158,7 @@ func (co *collector) onVote(from *session, m protocol.Vote) {
 	case c.AllPrepared():
 		co.leader.propose(c, protocol.Proposal{Votes: c.Votes(c.why)})
 	case c.Prepared()|c.deferred == 1<<len(c.parts)-1:
-		c.deferred = 0
+		c.askNext(co.now)
 		co.collectVotes(c)
 	}
 }

@@ -31,7 +31,8 @@ type coordination struct {
 	span     *protocol.Span
 	stepped  *stepped     // see relay.go
 	direct   bool         // see direct.go
-	deferred uint64       // bit i is set while parts[i] is not to be asked until the slow ones have voted
+	deferred uint64       // bit i is set while parts[i] is not to be asked until the others have voted
+	inOrder  bool         // those are asked one at a time
 	why      protocol.Why // the reason to give if we abort
 
 	// Admission.

@@ -82,6 +82,27 @@ const (
 	lateFor = 100 * time.Millisecond
 )
 
+// From RetriesBeforeOrder on, a coordinator asks a transaction's services one at a time, and they may let it queue for a row.
+// One conflict may be chance.
+const RetriesBeforeOrder = 2
+
+// The bound on tries that want locks (contention.go).
+const (
+	// The bound falls if more than this share of a round's tries meet a conflict. If most commits take less than
+	// quickCommit, which is half of a SQL store's wait for a row, it takes the larger share.
+	toleratedConflicts, toleratedWhenQuick = 0.03, 0.25
+	quickCommit                            = 10 * time.Millisecond
+
+	// The reciprocal rises by at least this part of the share of conflicts, and falls by so much each time that all the tries in flight end without.
+	tighten, loosen = 1.0 / 3, 0.01
+
+	// One round divides the bound by at most deepestCut, since it may have met a stall.
+	deepestCut = 16
+
+	// A round has at least shortestRound tries, unless it has tellingConflicts sooner.
+	shortestRound, longestRound, tellingConflicts = 16, 128, 3
+)
+
 // A client's line of waiting work (line.go), and the schedule (timers.go).
 const (
 	// MaxHeld is the most work that a client holds, in flight and in line.

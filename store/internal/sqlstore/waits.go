@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
 const (
@@ -13,17 +14,18 @@ const (
 	// WorkWait is the default wait in steps and joined calls, which hold their rows for longer.
 	WorkWait = 50 * time.Millisecond
 
+	// A part whose transaction takes its locks in order is in no deadlock that another will not end, and may wait so many times longer.
+	orderedFactor = 20
+
 	shortestWait = time.Millisecond     // the least that PostgreSQL takes
 	waitingAfter = 2 * time.Millisecond // a handler that has run for so long counts as a waiter
 	alertFor     = time.Second          // after a conflict
+	freeWaiters  = 8                    // half of a PostgreSQL store's connections
 )
 
-// Waits decides how long a part may wait for a row. A waiter holds rows in other services, so each
-// makes more, and a long fixed time-out lets a queue feed itself long after its cause has gone. A short
-// one aborts transactions that had only a moment to wait. So the wait halves for each part that is
-// waiting already, unless that has a lower priority. When many are waiting, new parts then fail at once,
-// while a retry, which outranks them, can outlast a holder whose coordinator has died. Any deadlock between
-// services ends within the longest wait. journal/row-locks.md compares the alternatives.
+// Waits decides how long a part may wait for a row. No database sees a deadlock between services, so a time-out must end it.
+// Waiters for a row whose holder is stuck must not take every connection. So beyond the first few, the wait halves for each part
+// that is waiting already, unless that has a lower priority. journal/hot-rows.md compares the alternatives.
 //
 // The database does not say who waits, short of a costly query. So a handler that takes long is taken
 // for a waiter, but only if there has lately been a conflict: otherwise it is just slow.
@@ -33,17 +35,12 @@ type Waits struct {
 	mu           sync.Mutex
 	began        map[*time.Time]uint64 // the priority of each running handler, by when it began
 	lastConflict time.Time
-	contention   contention
-	surge        surge
 }
 
-// Arrive counts a part that is about to be prepared, unless it is a retry.
-func (w *Waits) Arrive(priority uint64) {
-	if retries := priority >> 56; retries == 0 {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.surge.arrive(time.Now())
-	}
+// Ranked lengthens a wait by a half for each retry, and by up to a half more for the random part of a priority. That is the same
+// in every service, so of two transactions in a deadlock one gives up first, and the other goes on.
+func Ranked(wait time.Duration, priority uint64) time.Duration {
+	return wait + time.Duration(float64(min(wait, WorkWait))*min(float64(priority)/(1<<57), 4))
 }
 
 // Begin returns how long a handler that is about to run may wait. Call end when it has returned.
@@ -51,14 +48,18 @@ func (w *Waits) Begin(priority uint64) (wait time.Duration, end func()) {
 	now := time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	wait = w.Longest
+	ahead := 0
 	if now.Sub(w.lastConflict) < alertFor {
 		for began, other := range w.began {
 			if now.Sub(*began) >= waitingAfter && other >= priority {
-				wait /= 2
+				ahead++
 			}
 		}
 	}
+	if wait = Ranked(w.Longest, priority); priority>>56 >= flow.RetriesBeforeOrder {
+		wait = max(wait, min(orderedFactor*w.Longest, orderedFactor*LongestWait))
+	}
+	wait >>= max(ahead-freeWaiters, 0)
 	if w.began == nil {
 		w.began = map[*time.Time]uint64{}
 	}
@@ -72,14 +73,11 @@ func (w *Waits) Begin(priority uint64) (wait time.Duration, end func()) {
 
 // Note takes whether a prepare ended in a conflict. If so, it returns the error to vote with.
 func (w *Waits) Note(conflict bool) error {
-	now := time.Now()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.contention.note(now, conflict, conflict && w.surge.on()); !conflict {
+	if !conflict {
 		return nil
 	}
-	if w.lastConflict = now; w.contention.on {
-		return keelwright.ErrContended
-	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lastConflict = time.Now()
 	return keelwright.ErrConflict
 }

@@ -1,0 +1,7 @@
+package mysql_test
+
+import "testing"
+
+func TestCallersWhoWantTheSameRowsAllCommit(t *testing.T) {
+	dialect.CallersWhoWantTheSameRowsAllCommit(t)
+}

@@ -1,0 +1,7 @@
+package postgres_test
+
+import "testing"
+
+func TestCallersWhoWantTheSameRowsAllCommit(t *testing.T) {
+	dialect.CallersWhoWantTheSameRowsAllCommit(t)
+}
