@@ -42,6 +42,27 @@ func (d *Disk) drawIncarnation(random *rand.Rand) {
 	}
 }
 
+// OfCommonestDisk returns an incarnation of the disk that most of the given ones ran on, and of those the first that is
+// commonest. Those of one disk are close together. To take two disks for one can only name one that then abstains.
+func OfCommonestDisk(heard []protocol.Incarnation) (commonest protocol.Incarnation) {
+	most := 0
+	for _, a := range heard {
+		score := 0
+		for _, b := range heard {
+			if min(a-b, b-a) <= maxLineage*maxIncarnationStep {
+				score += len(heard)
+			}
+			if a == b {
+				score++
+			}
+		}
+		if a != 0 && score > most {
+			commonest, most = a, score
+		}
+	}
+	return commonest
+}
+
 // Compare takes a peer's word of how far it has seen our log reach, and reports whether that shows
 // our disk to be old. If the disk has part of that incarnation's writes, it gives up its claim to them and
 // to all before, and so counts as lost in any series that is older than the next incarnation.
