@@ -331,3 +331,23 @@ func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
 		}
 	}
 }
+
+// The acceptor had missed the commit, and a lookup brings it there after the restore.
+func TestOneWordCoversACommitThatIsRecoveredLater(t *testing.T) {
+	t.Parallel()
+	for _, word := range []uint64{0, 1} { // 0 is the control
+		c, data, part := newContest(1, 1), volume{}, nthPart(1)
+		first := c.serveVolume(data, 0)
+		c.heal()
+		c.run(time.Second)
+		part.ID.Epoch = first.Machine.(*participant.Participant).ContactOf(0).Notice.Epoch
+		c.remove(first)
+		next := c.serveVolume(data, word)
+		c.run(2 * time.Second)
+		c.acceptors[0].logged(protocol.Phase2a{ID: part.ID, Proposal: protocol.Proposal{Ballot: protocol.Ballot{Round: 1}, Votes: protocol.Votes{Services: []string{"vessel"}}}})
+		c.restart(next)
+		if c.heal(); next.hasEveryKey() != (word > 0) {
+			t.Errorf("with the word %d, whether the store lacks nothing is %t", word, next.hasEveryKey())
+		}
+	}
+}

@@ -22,6 +22,7 @@ const (
 // commitLists is that side of the binder.
 type commitLists struct {
 	commits map[string]*identity.Commits
+	words   map[string]*word // only in memory
 
 	led         [protocol.MaxMembers]protocol.Position // each member's incarnation, and the last commit that we took from it
 	unknownUpTo uint64                                 // the last that came from an earlier incarnation, or from another group
@@ -41,9 +42,45 @@ func (bd *binder) commitsOf(service string) *identity.Commits {
 func (bd *binder) noteAccepted(e *epoch, m protocol.Phase2a) {
 	if m.Votes.Outcome() == protocol.Committed && (m.Ballot.IsZero() || !e.HasAcceptedCommit(m.ID.Digest)) {
 		for _, name := range m.Votes.Services {
-			bd.commitsOf(name).Add(m.ID, bd.log.written)
+			if m.Ballot.IsZero() || !bd.isGivenUp(name, m.ID.Epoch) {
+				bd.commitsOf(name).Add(m.ID, bd.log.written)
+			}
 		}
 	}
+}
+
+// A word is an operator's, which gives up a service's earlier transactions. If we missed one's commit, a recovery may bring it
+// to us long afterwards, and the store must not need a second word for that.
+type word struct {
+	heardAt protocol.Time
+	earlier retention.Floors // the epochs that had begun by then
+}
+
+// wordLag allows for our having just connected, and heard of the word before the series.
+const wordLag = 4 * gossipInterval
+
+func (bd *binder) giveUp(service string) {
+	if bd.words == nil {
+		bd.words = map[string]*word{}
+	}
+	bd.cover(service, bd.log.written)
+	bd.words[service] = &word{heardAt: bd.now}
+	bd.dateWords()
+}
+
+func (bd *binder) dateWords() {
+	for _, w := range bd.words {
+		if bd.now <= w.heardAt+wordLag {
+			for _, s := range bd.underWay.ledger.live {
+				w.earlier.Raise(protocol.Epoch{Series: s.ID, Number: s.Current + 1})
+			}
+		}
+	}
+}
+
+func (bd *binder) isGivenUp(service string, e protocol.Epoch) bool {
+	w := bd.words[service]
+	return w != nil && e.Number < w.earlier.Of(e.Series)
 }
 
 // noteLeader follows the acceptance of a member's proposal.
