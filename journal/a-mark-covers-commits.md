@@ -60,6 +60,9 @@ These are counts, and it was not timed.
 - **A record of 4,096 ids** was longer than the codec reads back, so that acceptor could not have started again. Seed 13000600163 found it before it was committed. The size now comes from the codec's limit.
 - **A job that ran on the old server could report after the check,** and vote for a part that the new one lacked. The simulator's first failovers that lose work under a running process showed it for a sync, in 4 runs of 149, and reading then showed it for a prepare and an inquiry.
   Such a part is now looked for, or votes no (`TestNoVoteRestsOnAServerThatHasGone`).
+- **Listing higher ballots brought back an old fault.** In the audit's `restored-store` (seed 176093418) the service stopped a second time after the operator's word, for commits that the restore had lost. By reading, an acceptor that had missed them accepted them in a lookup's recovery.
+  A word now gives up recoveries in the epochs that had begun by then (`TestOneWordCoversACommitThatIsRecoveredLater`), and that seed then passed. It is kept only in memory, so after an acceptor's restart a service can still stop once more.
+  The price is that a second loss goes unnoticed if it is only of a transaction from those epochs, which only a higher ballot saved.
 - **The embedded store's count replaced its wrapper's,** which switched off the wrapper's protection. Counts now add up.
 
 ## Two limits

@@ -119,6 +119,7 @@ As a control, three acceptors froze 207 locks in `zone-dies` at 1,000 a second.
 3. A series that only one disk ever knew of can come back on that disk after half the seats have had new ones. It would show as lost epochs, though no transaction was in it. No seed has shown that.
 4. **A series can name a dead disk for a healthy member.** Seed 10000100140 shows it at `0b6a16fc`. An opener on an old disk opened a series while a member was out of reach, and named the disk that this member had lost twelve seconds before.
    `seats` counts incarnations and not disks, so peers that saw different restarts of one disk probably did not outvote it. The member abstained in that series. Two more disks were then wiped, which made half, and the group gave up on 64 epochs.
-   No answer was wrong, but a transaction there would have needed an operator. To try: a member tells its disk's identity with each incarnation, and the opener counts those.
+   No answer was wrong, but a transaction there would have needed an operator. The opener now counts disks, which it tells apart by how close their incarnations are, and a tie no longer goes to itself.
+   That seed, 10000900500 and 10000900539 pass with that change alone. It can still happen if most of those in reach have not heard of the new disk.
 5. A retirement takes every member of both groups, even where a majority is wide.
 6. Participants still keep registers and vetoes, which an even group hardly uses. A spare does not take a seat by itself.

@@ -169,6 +169,15 @@ With about one core or less, `TestUpgrade`, `TestKillAtEachStep` and `TestAHungH
 | Lab | 0648242 | `peak` and `hot-rows` on [machines that are far too small](test-runs.md#on-starved-machines), nine runs each | No violation, but the slowest took 4.9 s. |
 | [Separate machines](test-runs.md#power-lost-on-every-acceptor) | f5a504f | power lost on all three acceptors, at 30,000 a second with 400 service processes; two runs | No violation. The slowest took 1.2 s. |
 
+## Fresh seeds once a mark covered commits
+
+20,700 seeds ran in blocks of 100, from 800,000 and from 900,000 within each of 17 ranges: every kind with odd and with even groups, and three kinds with groups of differing sizes. About 15,000 ran at 0244b0f6, and the rest just before it. Three failed, and none changed an outcome.
+
+- **10000900500 and 10000900539.** A series named a dead disk for a healthy member, which is [fixed](even-groups.md#what-is-left).
+- **4000900217.** Two empty disks opened a series while the third was away, and one was emptied again. That is the limit [core-20](bugs/core-20-a-second-founding-leaves-locks.md). The simulator does not excuse it, so this seed still fails.
+
+After the last two fixes only 200 seeds were run, and they passed.
+
 ## Fresh seeds at af61f957
 
 | kind | seeds | failed |
