@@ -56,8 +56,8 @@ func noTurn() error { return &RefusedError{Cause: CauseBusy, RetryAfter: client.
 
 // endingOf takes the result of a try.
 func endingOf(err error) sdk.Ending {
-	if aborted, ok := errors.AsType[*AbortedError](err); ok && aborted.Cause == CauseConflict {
-		return sdk.Ending{Conflict: true, Service: aborted.Service}
+	if aborted, ok := errors.AsType[*AbortedError](err); ok {
+		return sdk.Ending{Conflict: aborted.Cause == CauseConflict, Contended: aborted.Cause == CauseContended, Service: aborted.Service}
 	}
 	return sdk.Ending{Committed: err == nil}
 }

@@ -22,6 +22,7 @@ type Turns struct {
 	limit      flow.Contention
 	contended  map[string]bool
 	conflictAt time.Time
+	shedAt     time.Time // when a store last said that a key was contended
 	taken      int
 	waiting    list.List // of *waiter, with the retries first
 }
@@ -118,8 +119,8 @@ func (q *Turns) admit() {
 
 // An Ending is what became of a try. It is the zero value after any other failure than a conflict.
 type Ending struct {
-	Committed, Conflict bool
-	Service             string // that had the conflict
+	Committed, Conflict, Contended bool
+	Service                        string // that had the conflict
 }
 
 // End ends a turn.
@@ -128,12 +129,17 @@ func (q *Turns) End(t Turn, e Ending) {
 	if t.expiry != nil && t.expiry.Stop() {
 		defer q.vacate()
 	}
-	if !e.Conflict && !(e.Committed && q.engaged.Load()) {
+	if !e.Conflict && !e.Contended && !(e.Committed && q.engaged.Load()) {
 		return
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if e.Conflict {
+	// Such a store knows which key is hot, and sheds only the work that wants it. Turns would hold up all the rest too.
+	if e.Contended {
+		q.shedAt = time.Now()
+		clear(q.contended)
+	}
+	if e.Conflict && time.Since(q.shedAt) > flow.OutageAfter {
 		if q.conflictAt = time.Now(); !q.engaged.Swap(true) {
 			q.limit, q.contended = flow.NewContention(int(q.inFlight.Load())/2), map[string]bool{} // those in flight take no room
 		}

@@ -107,3 +107,19 @@ func TestATryThatHangsLosesItsTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestNobodyQueuesWhileAStoreShedsItsOwnHotKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Turns
+		for n := range 40 {
+			turn, _ := q.Take(t.Context(), atVessel, 0)
+			q.End(turn, Ending{Conflict: n != 20, Contended: n == 20, Service: "vessel"})
+		}
+		began := time.Now()
+		for range 100 {
+			if _, ok := q.Take(t.Context(), atVessel, 0); !ok || time.Since(began) > 0 {
+				t.Fatal("a try had to queue")
+			}
+		}
+	})
+}
