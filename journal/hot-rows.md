@@ -35,6 +35,10 @@ A watcher that rests for eight times its look showed no gain by itself: 247 agai
 - Rounds of one or two tries would take a single stuck row for a collapse. A round now needs sixteen tries or three conflicts, and late retries take no room.
 - With "quick" at 20 ms, a model of a store in virtual time settled at 88% of its best. At 10 ms it passes 90%.
 - Ordering was first left out for services that looked slow. Waits for rows made them all look so, and long waits with no order gave 2 commits a second.
+- With the embedded store at a skew of 1.3, turns made cold bookings wait 33 ms in place of 2. That store knows which key is hot, so its `ErrContended` now suspends turns for a second, and they wait 2 to 4 ms.
+  Of 8,916 bookings, 63, 277, 408 and 1,429 failed in runs from before this work, and 410, 865, 994, 1,047 and 1,196 in runs since. The machine was too noisy to rule out a cost.
+
+One run each of `hot-keys`, `overload` and `slow-participant`, scaled down to 1,500 a second, showed no cost.
 
 ## What is left
 
