@@ -12,7 +12,7 @@ func TestMessagesAreCoalescedOnlyWhenThatCanHelp(t *testing.T) {
 		peers          int
 		queueing, want time.Duration
 	}{
-		"a saturated machine":                 {2, 400, 5 * ms / 4, 8 * ms},
+		"a saturated machine":                 {2, 400, 5 * ms / 4, 5 * ms},
 		"a machine that is far beyond that":   {5, 400, 50 * ms, maxCoalescing},
 		"a jittery network, and CPU to spare": {0.5, 400, 5 * ms, 0},
 		"a busy machine that serves us well":  {2, 400, ms / 4, 0},
