@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -301,6 +302,37 @@ func TestNoVoteFollowsAFailoverUntilNothingIsFoundLost(t *testing.T) {
 				t.Errorf("no commit was lost, and the service has stopped with %v", err)
 			}
 		})
+	}
+}
+
+// A hasty store, once it is armed, fails over just as a mark is to be raised.
+type hasty struct {
+	counted
+	armed *atomic.Bool
+}
+
+func (s hasty) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	if s.armed.Load() && protocol.SeriesID(floors[0].Series).IsMark() {
+		s.promoted.Store(true)
+	}
+	return s.counted.Forget(ctx, floors)
+}
+
+func TestAMarkThatIsRaisedOnALaggingStandbyHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	cluster, store := keelwrighttest.New(t), hasty{counted{newReplicated(t), new(atomic.Bool)}, new(atomic.Bool)}
+	service := mustStart(t, cluster.ServiceProfile("vessel"), store)
+	cluster.Serve(declining{openVessel(t)}, "yard")
+	cluster.Await("vessel", "yard")
+	store.stall()()
+	sell(t, cluster)
+	time.Sleep(4 * time.Second) // in which a mark covers the commit, so that only marks can show its loss
+	for store.armed.Store(true); !store.promoted.Load(); time.Sleep(100 * time.Millisecond) {
+		_, _ = cluster.Client().Commit(patiently(t), keelwright.Op{Service: "vessel"}, keelwright.Op{Service: "yard"}) // work, but no commit
+	}
+	defer time.AfterFunc(20*time.Second, func() { service.Close() }).Stop()
+	if err := service.Wait(); !needsGeneration(err, "1") {
+		t.Errorf("the store has %d of 1 commits, and the service has ended with %v", slotsSold(t, store.standby), err)
 	}
 }
 

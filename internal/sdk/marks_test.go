@@ -39,14 +39,40 @@ func (s *slipperyStore) Confirm(_ context.Context, part protocol.Part) error {
 	return ErrLost
 }
 
+func markerOf(store Store) marker {
+	return marker{&Participant{cfg: ParticipantConfig{Store: store}, ctx: context.Background(), host: &Host{Services: []string{"yard"}}}}
+}
+
+func nthCount(n uint32) protocol.Epoch {
+	return protocol.Epoch{Series: protocol.MarkSeries(8), Number: n}
+}
+
+// raisedTo returns the floors of a store whose mark has risen to a count.
+func raisedTo(count uint32) map[protocol.SeriesID]uint32 {
+	mark := nthCount(count)
+	return map[protocol.SeriesID]uint32{mark.Series: count, twinOf(mark).Series: count, twinOf(nthCount(count - 1)).Series: count - 1}
+}
+
+// The writer may fail or die before it has told anybody, so the loss must still show to its next try, and to another process.
 func TestRaisingAMarkHidesNoLoss(t *testing.T) {
-	own := protocol.Epoch{Series: protocol.MarkSeries(8), Number: 5}
-	for slipsAt, lost := range []bool{false, true, true, true, true} {
-		store := &slipperyStore{floors: map[protocol.SeriesID]uint32{own.Series: 5}, backup: map[protocol.SeriesID]uint32{own.Series: 2}, callsLeft: slipsAt}
-		p := &Participant{cfg: ParticipantConfig{Store: store}, ctx: t.Context(), host: &Host{Services: []string{"yard"}}}
-		missing, err := marker{p}.look(participant.Look{Own: own, Raise: []protocol.Epoch{{Series: own.Series, Number: 6}}})
-		if err != nil || missing.LacksOwn != lost {
-			t.Errorf("the store goes back at call %d, and the look returns %+v and %v", slipsAt, missing, err)
+	raise := participant.Look{Own: nthCount(5), Raise: []protocol.Epoch{nthCount(6)}}
+	for _, backTo := range []uint32{2, 3, 4} {
+		for slipsAt, lost := range []bool{false, true, true, true} { // a look makes three calls
+			m := markerOf(&slipperyStore{floors: raisedTo(5), backup: raisedTo(backTo), callsLeft: slipsAt})
+			for i, look := range []participant.Look{raise, raise, {Marks: []protocol.Epoch{nthCount(5)}}} {
+				if missing, err := m.look(look); err != nil || (missing.LacksOwn || len(missing.Marks) > 0) != lost {
+					t.Errorf("the store goes back to %d at call %d, and look %d returns %+v and %v", backTo, slipsAt, i, missing, err)
+				}
+			}
+		}
+	}
+}
+
+func TestTheMarksOfAnEarlierReleaseNeedNoTwins(t *testing.T) {
+	m := markerOf(&slipperyStore{floors: map[protocol.SeriesID]uint32{nthCount(5).Series: 5}})
+	for count, lacked := range map[uint32]int{4: 0, 5: 0, 6: 1} {
+		if missing, err := m.look(participant.Look{Marks: []protocol.Epoch{nthCount(count)}}); err != nil || len(missing.Marks) != lacked {
+			t.Errorf("the store has count 5, and a look for %d returns %+v and %v", count, missing, err)
 		}
 	}
 }
