@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
@@ -317,18 +318,97 @@ func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
 			job.result(p, c.now)
 			n.step()
 			p.Synced(c.now)
-			voted := false
-			for _, l := range c.links {
-				for _, m := range l.inbox[1] {
-					vote, _ := m.(protocol.Vote)
-					report, _ := m.(protocol.Report)
-					voted = voted || vote.Prepared || report.State == protocol.PartHeld
-				}
-			}
-			if voted == failsOver {
+			if voted := c.isAYesInFlight(); voted == failsOver {
 				t.Errorf("%s: whether the store has failed over is %t, and so is whether it votes prepared", name, voted)
 			}
 		}
+	}
+}
+
+func (c *contest) isAYesInFlight() bool {
+	return slices.ContainsFunc(c.links, func(l *contestLink) bool {
+		return slices.ContainsFunc(l.inbox[1], func(m protocol.Message) bool {
+			vote, _ := m.(protocol.Vote)
+			report, _ := m.(protocol.Report)
+			return vote.Prepared || report.State == protocol.PartHeld
+		})
+	})
+}
+
+// The vote died with its coordinator, and another asks for it after the failover. A replica knows nothing of that part, and
+// may have given its key away.
+func TestAVoteIsNotRepeatedForAPartThatTheStoreHasLost(t *testing.T) {
+	t.Parallel()
+	part := nthPart(1)
+	prepare := protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}}
+	for sign, give := range map[string]func(*participant.Participant, protocol.Time){
+		"a failover": func(p *participant.Participant, _ protocol.Time) { p.FailedOver() },
+		"an outage": func(p *participant.Participant, now protocol.Time) {
+			p.Reviewed(now, nil, false)
+			p.Reviewed(now, nil, true)
+		},
+	} {
+		for _, lost := range []bool{false, true} {
+			c := newContest(1, 1)
+			n := c.serveVolume(volume{seriesOf(part): 1}, 0)
+			p := n.Machine.(*participant.Participant)
+			c.heal()
+			c.hand(c.acceptors[0], n, prepare)
+			p.Prepared(c.now, part, nil)
+			n.step()
+			p.Synced(c.now)
+			if c.isolate(c.acceptors[0]); lost {
+				delete(n.volume, seriesOf(part))
+			}
+			give(p, c.now)
+			c.pass(5 * time.Second)
+			c.hand(c.acceptors[1], n, prepare)
+			if voted := c.isAYesInFlight(); voted == lost || !n.speaks() {
+				t.Errorf("after %s, whether the part is lost is %t, whether it votes prepared is %t, and whether it serves is %t", sign, lost, voted, n.speaks())
+			}
+		}
+	}
+}
+
+// As in TestALostCommitIsFoundThoughItIsSavedOnlyAfterTheStart. Either the key must wait, or the commit must be turned away.
+func TestNoLostPartCommitsOnceItsKeyHasBeenFree(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "core-270")
+	c, data, id := newContest(1, 1), volume{}, nthPart(1).ID
+	first := c.serveVolume(data, 0)
+	c.heal()
+	c.remove(first)
+	paused, others, next := c.acceptors[0], c.acceptors[1:], c.serveVolume(data, 0)
+	c.runAmong(time.Second, others)
+	for _, a := range others {
+		c.hand(paused, a, protocol.Phase2a{ID: id, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: []string{"vessel"}}}})
+		if _, accepted := a.log[len(a.log)-1].(protocol.Phase2a); accepted && next.hasEveryKey() {
+			t.Errorf("acceptor %d has accepted the commit of a lost part, whose key is free", a.who.Member)
+		}
+	}
+}
+
+func TestAServiceThatReachesOnlyAMajorityStillSettles(t *testing.T) {
+	t.Parallel()
+	for name, inReach := range map[string]int{"control": 3, "one link is cut": 2} {
+		t.Run(name, func(t *testing.T) {
+			if inReach < 3 {
+				knownbug.Fails(t, "core-271")
+			}
+			c := newContest(1, 1)
+			c.heal()
+			n := c.serveVolume(volume{}, 0)
+			for ; c.now < time.Minute; c.now += 50 * time.Millisecond {
+				for _, a := range c.acceptors {
+					a.Tick(c.now)
+				}
+				c.settle(c.stores, c.acceptors[:inReach])
+				n.Machine.(*participant.Participant).Reviewed(c.now-time.Second, nil, true)
+			}
+			if len(n.marker.floors) == 0 {
+				t.Error("no floor has risen in a minute")
+			}
+		})
 	}
 }
 

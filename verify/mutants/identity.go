@@ -114,6 +114,9 @@ var identityBugs = []bug{
 	{"one-acceptor-gives-floors", "A floor is raised though one acceptor holds it back.", []edit{
 		{protocol, "given[len(given)-quorum.WideSize(len(given))]", "given[len(given)+1-quorum.WideSize(len(given))]"},
 	}},
+	{"lost-part-votes-again", "A vote of prepared is repeated for a part that the store is known to have lost.", []edit{
+		{protocol, "} else if local.vote != nil && local.vote.Prepared {", "} else if false {"},
+	}},
 	{"vote-before-the-recheck", "A process votes after a failover, before it has been admitted again.", []edit{
 		{protocol, "!p.inSync && !p.Rechecking() &&", "!p.inSync &&"},
 	}},

@@ -53,7 +53,6 @@ func (p *Participant) mayVoteFor(part *localPart) bool {
 // Rechecking reports whether the store has failed over, and has yet to show that it lacks nothing.
 func (p *Participant) Rechecking() bool { return p.sharing != nil && p.sharing.rechecking }
 
-// renewMark also looks for the parts that are in hand, since no acceptor need have accepted their commits yet.
 func (p *Participant) renewMark() {
 	s := p.sharing
 	if s.admitted {
@@ -62,6 +61,12 @@ func (p *Participant) renewMark() {
 	s.renewing = false
 	clear(s.others) // what was found of their marks was found elsewhere
 	s.begin()
+	p.checkPartsInHand()
+}
+
+// checkPartsInHand has them looked for in the store, since no acceptor need have their votes yet.
+func (p *Participant) checkPartsInHand() {
+	s := p.sharing
 	for _, tx := range p.schedule.Scheduled() {
 		for _, part := range tx.parts {
 			if part.state == syncing || part.state >= waiting && (part.vote == nil || part.vote.Prepared) {
@@ -80,6 +85,7 @@ func (p *Participant) noteReturn() {
 		}
 		clear(s.seen)
 		s.checkAfresh()
+		p.checkPartsInHand()
 		s.returned, s.changed = true, true
 	}
 }
