@@ -51,7 +51,7 @@ These are counts, and it was not timed.
 | An acceptor's memory | One or two seconds of parts: by arithmetic, 17 MB at 150,000 a second |
 | A checkpoint | Nothing for a service that runs, where it wrote 4.6 KB for each. The last seconds of one that is down. |
 | A start, a failover, or an acceptor's restart | One `Confirm` for each commit of the last second or two, where it was 128 at a start |
-| A store that does not count its failovers | One `Confirm` for each commit, and a second write for each mark |
+| A store that does not count its failovers | One `Confirm` for each commit. A second write for each mark has [since gone](search-of-marks-sizes-and-shards.md#a-raised-mark-hid-the-loss-of-its-last-count). |
 | Keys, after a start | They wait for every group, and for up to 2 s for an acceptor that is connected and slow. Other work does not. |
 
 ## What went wrong on the way
@@ -66,6 +66,8 @@ These are counts, and it was not timed.
 - **The embedded store's count replaced its wrapper's,** which switched off the wrapper's protection. Counts now add up.
 
 ## Two limits
+
+[A later check](search-of-marks-sizes-and-shards.md#the-claimed-limits) accepted the second and rejected the first, which is now [core-270](bugs/core-270-a-lost-part-commits-late.md).
 
 **A vote that nobody in reach knows of.** Let a process vote and die, and let its store lose the part. Let one acceptor accept the commit, and be cut off before any other does.
 
