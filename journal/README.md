@@ -86,6 +86,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [run-to-completion](run-to-completion.md): One thread takes a prepare from the packet to the vote.
 - [a-cold-service](a-cold-service.md): What a quiet service pays for each batch, and what made that cheaper.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
+- [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
+- [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
 - [several-cores](several-cores.md): An acceptor uses several cores.
 - [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.

@@ -39,3 +39,15 @@ a second machine six runs of each could not be told apart. We care more for the 
 
 **Weighing the count by the mean wait,** to avoid machines that stutter without being slow. On 114 machines, many of which did,
 the p99 was 102 ms against 106. The services' machines stuttered too, and nobody can steer round those. It was not committed.
+
+## A slow sole coordinator, and a slow replica
+
+Clients never left a sole coordinator for being slow, because an idle member always looks quicker, and [spreading out had deepened the shortage](gathering.md#wrong-guesses).
+They now move together, to the next member in order, once its quickest commits take 24 ms more than twice what a commit takes at another. No coalescing explains as much.
+
+The first version (`ed351fbc`) compared with the others' usual waits. Those come from one transaction in 512, and rise slowly, so they were from before the slowness, and any stall of the whole machine
+sent clients round the group. The other's wait must now be its latest, from at least 400 ms after the slowness began (`70aa2c88`). A client at 3,750 a second has such a sample about 200 ms later.
+**One at 25 a second takes half a minute.** The acceptors would have to tell it. This is tested in virtual time, and not timed on a cluster.
+
+A coordinator also keeps each replica's quickest votes, and passes over one that takes 15 ms more than thrice another's (`d9e0f547`, part-203). One transaction in 512 still goes there.
+Steps do not avoid it. Acceptors must choose the same replica for a repeated call, and their measurements would differ.
