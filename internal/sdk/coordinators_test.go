@@ -62,7 +62,7 @@ func TestPick(t *testing.T) {
 			}
 		}, 1, third},
 		{"the first member that coalesces, though busy and slower", 1, func(x []Candidate) {
-			coalesce(x, 30*time.Millisecond)
+			coalesce(x, 100*time.Millisecond)
 			x[0].begin()
 		}, 1, all},
 		{"the first member, when only another coalesces", 1, func(x []Candidate) { x[1].setCoalescing(true) }, 1, all},

@@ -19,6 +19,10 @@ func thrifty(t testing.TB, c netfault.Conditions) *network {
 
 func (h *host) sendLazy(msg []byte) { h.SendLazy(h.peer, msg); h.flushAt = h.net.now }
 
+func (n *network) packets() uint64 {
+	return n.dialer.Stats().PacketsSent + n.listener.Stats().PacketsSent
+}
+
 // countFlights counts the moments at which a host sends. Packets that leave together wake their receiver once.
 func (h *host) countFlights() *int {
 	flights, last := 0, time.Duration(-1)
@@ -58,13 +62,17 @@ func exchanges(n *network, rate float64, d time.Duration) (waits []time.Duration
 	return waits
 }
 
+// Under loss each packet has a copy, which leaves with it.
 func TestAThriftyExchangeSendsLittleButItsMessages(t *testing.T) {
-	for loss, most := range map[float64]float64{0: 3.05, 0.05: 3.3} {
+	for loss, most := range map[float64]struct{ wakes, packets float64 }{0: {3.05, 3.05}, 0.05: {3.3, 6.1}} {
 		n := thrifty(t, netfault.Conditions{Loss: loss})
-		up, down := n.dialer.countFlights(), n.listener.countFlights()
+		up, down, before := n.dialer.countFlights(), n.listener.countFlights(), n.packets()
 		waits := exchanges(n, 50, 200*time.Second)
-		if each := float64(*up+*down) / float64(len(waits)); each > most {
+		if each := float64(*up+*down) / float64(len(waits)); each > most.wakes {
 			t.Errorf("with loss %v, three messages woke a peer %.2f times", loss, each)
+		}
+		if each := float64(n.packets()-before) / float64(len(waits)); each > most.packets {
+			t.Errorf("with loss %v, three messages took %.2f packets", loss, each)
 		}
 		late := 0
 		for _, wait := range waits {
@@ -139,7 +147,7 @@ func TestCoalescedMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing
 	const interval = 10 * ms
 	n := thrifty(t, netfault.Conditions{Loss: 0.05})
 	n.listener.Coalesce(interval, time.Hour)
-	flights := n.listener.countFlights()
+	flights, before := n.listener.countFlights(), n.listener.Stats().PacketsSent
 	var sent []time.Duration
 	got, late := 0, 0
 	n.dialer.onMessage = func([]byte) {
@@ -155,6 +163,9 @@ func TestCoalescedMessagesShareAPacketAndLossesAreStillRepairedAtOnce(t *testing
 	n.run(21 * time.Second)
 	if *flights > 2100 {
 		t.Errorf("2,000 intervals woke the peer %d times", *flights)
+	}
+	if packets := n.listener.Stats().PacketsSent - before; packets > 3900 { // nearly every packet has a copy
+		t.Errorf("2,000 intervals took %d packets", packets)
 	}
 	if got != len(sent) || late > got/500 {
 		t.Errorf("%d of %d messages arrived, and %d of them long after their interval", got, len(sent), late)

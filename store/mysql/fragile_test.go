@@ -261,8 +261,9 @@ func TestARollbackLeavesAFullTextIndexAsItWas(t *testing.T) {
 		outside.Do(`DELETE FROM makers`, `DELETE FROM goods`, `DELETE FROM labels`,
 			`INSERT INTO makers VALUES (1)`, `INSERT INTO goods VALUES (1, 'anchor', 1)`, `INSERT INTO labels (name) VALUES ('anchor')`)
 		_, err := cluster.Client().Run(t.Context(), try, keelwright.ReadYourWrites())
-		found := outside.Number(`SELECT (SELECT COUNT(name) FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)) +
-			(SELECT COUNT(name) FROM labels WHERE MATCH (label) AGAINST ('anchor' IN BOOLEAN MODE))`)
+		count := either(`COUNT(*)`, `COUNT(name)`) // MySQL's COUNT(*) includes deleted rows
+		found := outside.Number(`SELECT (SELECT ` + count + ` FROM goods WHERE MATCH (name) AGAINST ('anchor' IN BOOLEAN MODE)) +
+			(SELECT ` + count + ` FROM labels WHERE MATCH (label) AGAINST ('anchor' IN BOOLEAN MODE))`)
 		if found != 2 || err != nil && (strings.HasPrefix(name, "control") || !strings.Contains(err.Error(), "FULLTEXT")) {
 			t.Errorf("%s: Run = %v, and searches find %d of 2 rows", name, err, found)
 		}

@@ -50,6 +50,7 @@ var ways = []struct {
 	limit   sqltest.Cost
 	probes  int64 // of the catalog, before the vote; parts that overlap share them
 	payload string
+	options []keelwright.TxOption
 	run     func(ctx context.Context, db *sql.DB, key string) error
 }{
 	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 11, RoundTrips: 4, Flushes: 2}},
@@ -67,6 +68,9 @@ var ways = []struct {
 		return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
 	}},
 	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 21, RoundTrips: 6, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+		return joinTwoStatements(ctx, db, key)
+	}},
+	{name: "joined, and reading its writes", options: []keelwright.TxOption{keelwright.ReadYourWrites()}, limit: sqltest.Cost{Statements: 34, RoundTrips: 8, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
 	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 34, RoundTrips: 11, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
@@ -117,7 +121,7 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 					if key := fmt.Sprint(n); way.run == nil {
 						result.ID, err = client.Commit(t.Context(), keelwright.Op{Service: "yard", Payload: []byte(way.payload + key)})
 					} else {
-						result, err = client.Run(t.Context(), func(ctx context.Context) error { return way.run(ctx, db, key) })
+						result, err = client.Run(t.Context(), func(ctx context.Context) error { return way.run(ctx, db, key) }, way.options...)
 					}
 					sqltest.Check(t, err)
 					for <-applied != result.ID {
