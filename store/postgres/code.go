@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode"
@@ -34,12 +35,13 @@ type code struct {
 
 	watched     []string        // the settings that change what a statement does, and those that the code names
 	readWatched string          // a query for their values
-	local       []string        // those that the code may make locally
 	settable    map[string]bool // has each of the server's own settings, and says whether work may put it back
 
 	// These report whether some SQL names code that leads to a local setting, to one whose name is built, to one for the session,
 	// and to code that cannot be read.
 	reachesSetter, reachesBuilder, reachesSession, reachesUnread func(sql string) bool
+	// reachesLocal has the same test for each setting that the code may make locally.
+	reachesLocal map[string]func(sql string) bool
 }
 
 const (
@@ -168,7 +170,7 @@ func (s *Store) readCode() (*code, error) {
 	var name, text, tree, writer string
 	var isSettable, matters bool
 	var setters, builders, forSession, unread []string
-	texts := map[string]string{}
+	texts, localSetters := map[string]string{}, map[string][]string{}
 	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
 	b.Queue(`SELECT ` + isDeferring).QueryRow(func(row pgx.Row) error { return row.Scan(&c.deferring) })
 	eachRow(b.Queue(readSettings), []any{&name, &isSettable, &matters}, func() error {
@@ -189,7 +191,9 @@ func (s *Store) readCode() (*code, error) {
 		if sqlwork.Mentions(text, "set") && c.showsSession(sqlwork.Postgres.Scan(text), false, false) {
 			forSession = append(forSession, name)
 		} else {
-			c.local = withLocal(c.local, text, names)
+			for _, setting := range withLocal(nil, text, names) {
+				localSetters[setting] = append(localSetters[setting], name)
+			}
 		}
 		if c.watched = append(c.watched, c.unseen(c.watched, names)...); builds {
 			builders = append(builders, name)
@@ -216,6 +220,11 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + strings.Join(targets, " ")
 	}
 	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
+	c.reachesLocal = map[string]func(string) bool{}
+	for setting, names := range localSetters {
+		test := sync.OnceValue(func() func(string) bool { return reaches(names, texts) }) // most are never needed
+		c.reachesLocal[setting] = func(sql string) bool { return test()(sql) }
+	}
 	c.texts, c.readWatched = texts, valuesOf(c.watched)
 	s.codes.latest.Store(c)
 	return c, nil

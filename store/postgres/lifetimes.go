@@ -15,7 +15,7 @@ import (
 
 // To put back a setting that was meant for the session makes later statements run without it. The server cannot say which kind a setting
 // is. PREPARE TRANSACTION shows only the session's last value, and most code that makes such a setting also undoes it. So the store
-// must be shown: it puts a setting back only if some text makes it locally, and none of the work's makes any for the session.
+// must be shown: it puts a setting back only if the work's text, or code that it leads to, makes that one locally and none for the session.
 // Code that cannot be read may make any, and a local setting would then mask it or be taken for it.
 
 var errUnreadCode = errors.New("postgres: earlier statements have made a local setting, and may have run SQL that is built as it runs, or a routine " +
@@ -80,7 +80,9 @@ func (c *code) runsUnread(sql string) bool {
 
 // mayPutBack takes a setting that one of the work's database transactions has left changed.
 func (w *work) mayPutBack(name string) bool {
-	return !w.shown.session && !w.shown.unread && (slices.Contains(w.shown.local, name) || slices.Contains(w.code.local, name))
+	reachesLocal := w.code.reachesLocal[name]
+	return !w.shown.session && !w.shown.unread &&
+		(slices.Contains(w.shown.local, name) || reachesLocal != nil && slices.ContainsFunc(w.shown.statements, reachesLocal))
 }
 
 // spellings has the settings for which SET has words of its own, by the first of those.

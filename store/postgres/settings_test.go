@@ -249,6 +249,29 @@ func TestASessionSettingOfNewCodeIsNotLost(t *testing.T) {
 	}
 }
 
+// Another session makes the routine after the work has begun, and drops it before the vote.
+func TestASessionSettingOfARoutineThatIsSoonDroppedIsNotLost(t *testing.T) {
+	run := func(t *testing.T, after string) {
+		outside, cluster := dialect.Apart(t).Database(t), keelwrighttest.New(t)
+		outside.Do(`CREATE FUNCTION briefly(v text) RETURNS text RETURN set_config('app.brief', v, true)`)
+		db := serve(t, cluster, outside.DSN)
+		_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
+			if err := exec(ctx, db, `SELECT 1`); err != nil {
+				return err
+			}
+			outside.Do(`CREATE OR REPLACE FUNCTION fleeting(v text) RETURNS text RETURN set_config('app.brief', v, false)`)
+			defer outside.Do(after)
+			return errors.Join(exec(ctx, db, `SELECT fleeting('7')`),
+				exec(ctx, db, `INSERT INTO counts VALUES ('k', concat('0', current_setting('app.brief', true))::int)`), exec(ctx, db, `SELECT fleeting('')`))
+		}, keelwright.ReadYourWrites())
+		if outside.Number(`SELECT count(*) FROM counts WHERE n <> 7`) > 0 {
+			t.Errorf("Run = %v, and the row was written without its setting", err)
+		}
+	}
+	t.Run("control, it is kept", func(t *testing.T) { run(t, `SELECT`) })
+	t.Run("dropped", func(t *testing.T) { run(t, `DROP FUNCTION fleeting`) })
+}
+
 // The SQL that makes the setting is in a table, where only the server sees it. It runs in the transaction, or before it.
 func TestASettingThatNoTextShowsIsObeyedOrRefused(t *testing.T) {
 	dialect := dialect.Apart(t)
