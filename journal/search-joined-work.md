@@ -63,6 +63,7 @@ The store put a setting back on the word of a reading of the catalog that could 
 A lone part with `SET LOCAL` and two database transactions now takes 16 round trips in place of 15, and the new one scans the catalog. Parts that overlap share it, so a replica never has more than one under way.
 Other work pays nothing. `TestASessionSettingOfNewCodeIsNotLost` has the cases, among them a routine that is replaced and restored, and one that the work makes itself.
 A routine that is made, run and dropped between two readings is in neither. A call takes no lock on it, so no reading, however late, could find it.
+Its setting is put back only if the work also leads to code that makes the same one locally ([why](review-of-changed-checks-since-8a061a7a.md#a-limit-that-was-partly-a-bug)).
 
 ## A routine's name with other accents
 

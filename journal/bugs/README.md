@@ -283,7 +283,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [sql-404](sql-404-safe-updates-stopped-the-service.md) | With sql_safe_updates, a MariaDB service never served | fixed |
 | [sql-405](sql-405-snapshot-isolation-failed-work.md) | With innodb_snapshot_isolation, joined work failed with error 1020 | fixed |
 | [sql-406](sql-406-repeats-of-one-key-were-slow.md) | Many repeats of one committed key were answered one at a time | fixed |
-| [sql-450](sql-450-steps-queue-for-a-connection.md) | Steps that queue for one row can be aborted as busy | open |
+| [sql-460](sql-460-steps-queue-for-a-connection.md) | Steps that queue for one row can be aborted as busy | open |
 | [sql-450](sql-450-a-pools-unnamed-setting-is-lost.md) | In Go, a pooled connection's setting is lost if no text names it | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
@@ -473,7 +473,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | fixed |
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | partly open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
-| [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | the price of an odd group |
+| [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | partly open |
 | [core-92](core-92-an-unmet-service-was-no-witness.md) | An acceptor that has not met a service tells its abort without a witness | fixed |
 | [core-120](core-120-an-early-lookup-ended-the-doubt.md) | A lookup that had no answer let a replaced machine split a transaction | fixed |
 | [core-121](core-121-one-replica-held-up-a-presumed-abort.md) | One replica that could not answer kept other services' locks | fixed |
@@ -482,12 +482,12 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
-| [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | the price of an odd group |
+| [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | open |
 | [core-170](core-170-an-abort-overtook-a-replacement.md) | An abort that overtook the news of a replacement could be changed | fixed |
 | [core-171](core-171-a-dropped-mark-looks-like-a-fork.md) | A restored store was taken for a fork, once a board had dropped an old mark | fixed |
 | [core-180](core-180-a-repeated-abort-undid-the-look.md) | A busy store never discarded two parts of one transaction | fixed |
 | [core-181](core-181-an-outbid-commit-kept-locks.md) | A commit that had been outbid kept locks after a replacement | partly open |
-| [core-200](core-200-a-slow-stores-backlog-of-aborts.md) | A slow store is late with a backlog of aborts after a replacement | a limit |
+| [core-200](core-200-a-slow-stores-backlog-of-aborts.md) | A slow store is late with a backlog of aborts after a replacement | open |
 | [core-201](core-201-an-old-read-beside-a-forgotten-part.md) | A part was discarded on an old read, once the store had forgotten the other | fixed |
 | [core-202](core-202-a-vague-answer-undid-the-look.md) | After one vague answer, a busy store still never discarded two parts | fixed |
 | [core-210](core-210-a-remembered-verdict-hid-a-fork.md) | A remembered verdict hid a fork | fixed |

@@ -1,6 +1,6 @@
 # core-160. A member that has missed a replacement counts as a lost disk, and locks wait
 
-**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). `TestAMemberThatHasMissedAReplacementWaitsOnlyForOneThatHasNot` has replaced the marked test below, and passes. It is a miss against P4 and D2. No outcome changes.
+**Open,** in odd groups. It is a miss against P4 and D2. No outcome changes, and the wait ends when a member that knows is back (`TestAMemberThatHasMissedAReplacementWaitsOnlyForOneThatHasNot`).
 
 **How it showed.** Simulator seed 71000768. A machine was replaced while two of five members were cut off. The new one opened a series with the other two, and then it and one of those went down, and the other lost its disk.
 The three that were left, and every service, could not decide a transaction of that series until another member came back. In a group of three it takes one member that was cut off.

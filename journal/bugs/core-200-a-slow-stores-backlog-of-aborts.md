@@ -1,6 +1,6 @@
 # core-200. A slow store is late with a backlog of aborts after a replacement
 
-**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). Its test now stops at the bound, and has no mark. It is a miss against P4. No outcome changes.
+**Open,** in odd groups. It is a miss against P4. No outcome changes. Some backlog is too long for any design, but one call for each of these parts would take only 1.3 s.
 
 **How it showed.** A machine was replaced while a store was down that held 128 parts of transactions that had to abort. The store took 10 ms for each call, one at a time. Its last lock went after 5.9 s. With 100 parts it took 4.8 s.
 

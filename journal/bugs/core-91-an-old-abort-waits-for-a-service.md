@@ -1,6 +1,6 @@
 # core-91. After a replacement, the answer about an earlier abort waits for a service that is down
 
-**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). `TestALookupOfAnAbortThatNoStoreHasHeardOfWaitsOnlyForItsFirstService` has replaced the marked test below, and passes.
+**Fixed in part.** The wait for an abort that no store has heard of is the price of an odd group. The needless waits in the last paragraph are open, and `TestALookupOfAnAbortIsAnsweredThoughItsEpochWasSpilledBeforeAReplacement` is expected to fail.
 
 **How it showed.** In a review of 9e38baea. Both services had discarded their parts and gone down, and then a machine was replaced. With every acceptor up, a lookup got no answer.
 [O14](../../docs/internals/promises.md) promises that each such wait ends when all acceptors can talk. No answer is wrong, and no lock waits.
@@ -16,7 +16,7 @@ Somebody else has tried to break the fix, by reading and with the simulator, and
 **Cost.** An id in memory for each such abort in an open epoch, for the retention.
 
 **What is open.** If no store has heard of the abort, the replaced machine and an emptied member can still commit, so any answer could be wrong, and no fix exists (`verify/model/replaced_test.go`).
-`TestALookupOfAnAbortThatNoStoreHasHeardOfIsAnsweredAfterAReplacement` is expected to fail. The one after it shows that P4 holds: the answer comes within five seconds of the services' return.
+`TestALookupOfAnAbortThatNoStoreHasHeardOfWaitsOnlyForItsFirstService` shows that P4 holds: the answer comes within five seconds of that service's return.
 
 The wait is also still needless for an abort whose epoch had been spilled, as it is some 15 s after a machine dies, at a successor, and if each member that knew of the abort has restarted since its series opened.
 To end those, every list would have to say which of its aborts were older than the replacement. That is a new format for lists, in which a mistake gives a wrong answer. There was no time to build and check it, and the case above would remain.

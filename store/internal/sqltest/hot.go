@@ -34,7 +34,7 @@ func (d *Dialect) CallersWhoWantTheSameRowsAllCommit(t *testing.T) {
 		for _, processes := range []int{1, callers} {
 			t.Run(fmt.Sprint(name, " from ", processes), func(t *testing.T) {
 				if name == "in steps" && processes > 1 {
-					knownbug.MayFail(t, "sql-450")
+					knownbug.MayFail(t, "sql-460")
 				}
 				db, cluster := d.Database(t), keelwrighttest.New(t)
 				cluster.Serve(db.Store(), "port")

@@ -1,4 +1,4 @@
-# sql-450. Steps that queue for one row can be aborted as busy
+# sql-460. Steps that queue for one row can be aborted as busy
 
 **Open.** Nothing is applied.
 
