@@ -21,6 +21,15 @@ The tests are `TestAMarkThatIsRaisedOnALaggingStandbyHidesNoLoss`, `TestRaisingA
 A part had voted, and its coordinator died. After a failover the process found the part missing, but gave the next coordinator the old vote from memory. So a transaction that could still have aborted committed half.
 The finding now withdraws the vote. Parts in hand are also looked for after an outage that no count shows (`TestAVoteIsNotRepeatedForAPartThatTheStoreHasLost`). This was shown on the state machines, and not with servers.
 
+## A restored store needed a second word
+
+In the audit's `restored-store-6` (seed 842792220) a service stopped again 0.2 s after the operator's word, for a commit that was told before it. Two acceptors had missed that commit, and a resubmission's recovery ran across the word.
+The record does not show its messages. By reading, a recovery repeats a proposal of ballot 0 as it is, which the acceptors' rule for a word leaves out. A vote that was already in hand is left out too.
+
+To widen that rule would hide any second loss in the epochs under way. The process can tell exactly instead: if it is the first to serve on a word, and its store has not gone back since, then a part that it lacks and did not vote for was missing at the word.
+Keys still wait for that part's outcome, and the loss is still logged, but the service goes on (`TestAWordCoversWhatTheStoreLackedThenAndNoLaterLoss`).
+A second stop is still possible if the commit is first shown once another process has served, or once a store that counts no failovers has.
+
 ## Losses that can still go unnoticed
 
 The design's own journal names three. None was reproduced, and none has an argument that no design could do better, so they are known issues.

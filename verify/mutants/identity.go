@@ -114,6 +114,9 @@ var identityBugs = []bug{
 	{"one-acceptor-gives-floors", "A floor is raised though one acceptor holds it back.", []edit{
 		{protocol, "given[len(given)-quorum.WideSize(len(given))]", "given[len(given)+1-quorum.WideSize(len(given))]"},
 	}},
+	{"word-covers-a-later-loss", "An operator's word covers what a store loses afterwards.", []edit{
+		{protocol, "p.claim.word > 0 && !s.wordIsSpent &&", "p.claim.word > 0 &&"},
+	}},
 	{"lost-part-votes-again", "A vote of prepared is repeated for a part that the store is known to have lost.", []edit{
 		{protocol, "} else if local.vote != nil && local.vote.Prepared {", "} else if false {"},
 	}},
