@@ -48,6 +48,15 @@ The design's own journal names three. None was reproduced, and none has an argum
 | time-14 | It holds. A caller can submit faster than any capacity, and no lock waits. |
 | time-9, time-18, core-200, check-40 | Some bound must exist, and an answer beyond it is only late. But these bounds are this design's: time-9's own file puts a better one at 900 ms. The guarantees rightly give them as measured bounds. |
 
+## What held when it was run
+
+- The log's tests of a crash and of a failure at every call passed with packing on, at three sizes of block.
+- Six acceptors with the race detector lost power to a zone, then to everything, then to the services. Every promise held in 2,037 transactions, and no race was reported. That was one run, at 80 a second.
+- The upgrade from `28b0bb78` passed with the twins.
+
+`TestAStoreKeepsItsNameUntilItIsReplacedOnPurpose` failed once on a starved machine: the empty store was not refused within 30 s. It did not recur in 40 runs, and its log was not kept, so the cause is not proven.
+By reading, an acceptor reports a session as connected before that has claimed its name (`service.serving`). So `Await` can return, and the first store be stopped, before it ever had the name. Nothing was changed.
+
 ## What held, by reading
 
 - **Majorities.** The protocol and the operator's commands count more than half of the group in question. A size that is not yet known is taken as the largest in the profile.
