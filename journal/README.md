@@ -21,6 +21,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [overload-through-the-agent](overload-through-the-agent.md): Three loops kept an overload of lent pools going.
 - [mariadb-checked-at-open](mariadb-checked-at-open.md): MariaDB is checked at `Open` and by the server, and not for each statement.
 - [mysql](mysql.md): why MySQL lost prepared work in a crash, and how one store serves it and MariaDB.
+- [testing-mysql](testing-mysql.md): a search of the store on MySQL, what held, and each class of bug that it found.
 - [xa-cost](xa-cost.md): the round trips, flushes and CPU of a part in MariaDB and MySQL, and why the targets were missed.
 - [store-identity](store-identity.md): Every part names its cluster, and only an operator lets a store go back in time.
 - [a-failover-is-a-start](a-failover-is-a-start.md): A process is admitted afresh when its database fails over, and a move discards what it gives up.

@@ -32,7 +32,7 @@ The first guess did find another loss. With `binlog_ignore_db`, 2,742 of 2,757 t
 | Also refuse to vote while `XA RECOVER` shows another format. | One can come after our vote. |
 | Give ours the greatest format, the greatest lengths and the greatest first byte. | Chosen. Every comparison with one of ours is then consistent, so a search always finds it. |
 
-The others' transactions can still be lost among themselves, as they could before.
+Our first greatest format had 31 bits, and the server keeps 32 ([the correction, and its limit](testing-mysql.md)). The others' transactions can still be lost among themselves, as they could before.
 
 ## One store for both
 

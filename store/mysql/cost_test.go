@@ -91,7 +91,7 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 // The rows that the server reads stand for its time, which a busy machine would blur. They include those of its catalog.
 func TestAPartCostsNoMoreBesideManyTables(t *testing.T) {
 	const tables, parts = 2000, 40
-	db, n := dialect.Apart(t, "innodb_file_per_table=OFF", "innodb_flush_method="+either("fsync", "nosync"), "skip_log_bin").Database(t), 0
+	db, n := dialect.Apart(t, "innodb_file_per_table=OFF", "innodb_flush_method=fsync", "skip_log_bin").Database(t), 0
 	db.SetMaxIdleConns(1)
 	db.Do(`INSERT INTO counts VALUES ('stock', 0)`)
 	proxy, dsn := db.Proxy()

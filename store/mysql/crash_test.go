@@ -53,12 +53,13 @@ func aCrashLosesNoVote(t *testing.T, dialect *sqltest.Dialect) {
 	db, ctx := dialect.Database(t), t.Context()
 	db.Do(`CREATE TABLE others (n INT PRIMARY KEY)`)
 	store := open(t, db.DSN, count)
+	formats := append([]uint32{0, 1, 131077, 1<<31 - 2, 1<<31 - 1}, either(nil, []uint32{0xcafebabe, 1<<32 - 1})...)
 	for n := range uint32(parts) {
 		_, err := holdAny(t, store, n)
 		sqltest.Check(t, err)
 		other, err := db.Conn(ctx)
 		sqltest.Check(t, err)
-		xid := fmt.Sprintf("'%-*d', '%*s', %d", 2+62*(n%2), n, 64*(n/2%2), "", []int{0, 1, 131077, 1<<31 - 2, 1<<31 - 1}[n%5])
+		xid := fmt.Sprintf("'%-*d', '%*s', %d", 2+62*(n%2), n, 64*(n/2%2), "", formats[int(n)%len(formats)])
 		script := fmt.Sprintf("XA START %s\nINSERT INTO others VALUES (%d)\nXA END %[1]s\nXA PREPARE %[1]s", xid, n)
 		sqltest.Check(t, errors.Join(runLines(ctx, other, sqltest.Request(0, script)), other.Close()))
 	}

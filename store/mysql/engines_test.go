@@ -204,3 +204,29 @@ func TestAPartIsFinishedWhileAMigrationOfItsProcedureWaits(t *testing.T) {
 	sqltest.Check(t, errors.Join(store.Prepare(ctx, behind), store.Commit(ctx, behind.Part)))
 	db.WantTotal(11)
 }
+
+// The store surveys while the migration commits. At the vote, the same session is committing something else.
+func TestAMigrationIsNotTakenForItsSessionsNextStatement(t *testing.T) {
+	onlyMySQL(t, "statement without an id")
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
+	sqltest.Check(t, db.Store().Close())
+	migrator, err := db.Conn(ctx)
+	sqltest.Check(t, err)
+	defer migrator.Close()
+	db.Do(`SET GLOBAL binlog_group_commit_sync_delay = 1000000`)
+	whileCommitting := func(statement string, do func()) {
+		done := sqltest.Go(func() error { return runLines(ctx, migrator, sqltest.Request(0, statement)) })
+		sqltest.Eventually(t, "it commits", func() bool {
+			return len(done) > 0 || db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'waiting for handler commit'`) > 0
+		})
+		do()
+		sqltest.Check(t, <-done)
+	}
+	var store *mysql.Store
+	whileCommitting(`CREATE TABLE goods (name TEXT, FULLTEXT (name))`, func() { store = open(t, db.DSN, runLines) })
+	whileCommitting(`INSERT INTO counts VALUES ('migrations', 1)`, func() {
+		if err := store.Prepare(ctx, sqltest.Request(1, `INSERT INTO goods VALUES ('chain')`)); !strings.Contains(fmt.Sprint(err), "FULLTEXT") {
+			t.Errorf("Prepare = %v", err)
+		}
+	})
+}

@@ -29,6 +29,7 @@ const (
 	statementTimeout = 1969 // in MariaDB
 	queryTimeout     = 3024 // in MySQL
 	lockNowait       = 3572
+	temporaryInXA    = 4091 // in MySQL, if the transaction is to be detached at its vote
 )
 
 func number(err error) uint16 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -212,4 +213,27 @@ func TestNoVoteIsGivenInADatabaseThatIsLeftOutOfTheLog(t *testing.T) {
 	} else if err := db.Store().Prepare(t.Context(), sqltest.Request(1, "k")); !strings.Contains(fmt.Sprint(err), "binlog_do_db") {
 		t.Errorf("Prepare = %v", err)
 	}
+}
+
+// In MySQL the store ends each wait for a row by a KILL. The delay stands for a standby in another region, so that one falls within each commit.
+func TestWaitsForOneRowDoNotStopTheVotesOnOthers(t *testing.T) {
+	onlyMySQL(t, "need of the store to end its waits")
+	t.Parallel()
+	db := dialect.Pair(t).Database(t)
+	store := open(t, db.DSN, count)
+	sqltest.Check(t, store.Prepare(t.Context(), sqltest.Request(1, "busy")))
+	db.Do(`SET GLOBAL binlog_group_commit_sync_delay = 100000`)
+	ctx, stop := context.WithCancel(t.Context())
+	var waiters sync.WaitGroup
+	defer waiters.Wait()
+	defer stop()
+	for n := range uint32(4) {
+		waiters.Go(func() {
+			for ctx.Err() == nil {
+				_ = store.Prepare(ctx, sqltest.Request(10+n, "busy"))
+			}
+		})
+	}
+	sqltest.Eventually(t, "waits are being ended", func() bool { return db.Status("Com_kill") > 0 })
+	sqltest.Check(t, store.Prepare(ctx, sqltest.Request(2, "free")))
 }

@@ -40,10 +40,10 @@ type flavor struct {
 	isolation     string // the name of that variable
 	moreSettings  string // for settingsDigest
 	userVariables string // a table with the session's, as variable_name and variable_value
-	// refusedNothing is for a server that counts CREATE TEMPORARY TABLE as a statement that ends a transaction. It is a query
-	// for whether the server has a full record of the session's errors, in which it has refused none of those.
-	refusedNothing string
-	variableKind   string // a format for a user variable and its name's bytes, which gives its type in MariaDB's words
+	// refusals is for a server that records a session's errors, even those that stored code has swallowed. It is a query for
+	// whether it has refused any statement for being in an XA transaction, and whether that record is whole.
+	refusals     string
+	variableKind string // a format for a user variable and its name's bytes, which gives its type in MariaDB's words
 
 	source, replica string // the words for the two ends of replication
 	unlogged        string // a crash could lose a prepared transaction, because the binary log may lack it
@@ -52,6 +52,7 @@ type flavor struct {
 	removeFilters              string // a statement
 	countStandbys              string
 	loggedFlush                []step // see durably
+	killEndsWait               bool   // for the standby; likewise
 
 	engineRule string // has the setting that keeps out other engines
 	// These are of a row of information_schema.processlist; see noteRunning and endStalled.

@@ -57,6 +57,7 @@ var mariaDB = &flavor{
 	removeFilters: setGlobal("replicate_do_db = '', GLOBAL replicate_ignore_db = '', GLOBAL replicate_do_table = '', GLOBAL replicate_ignore_table = '', " +
 		"GLOBAL replicate_wild_do_table = '', GLOBAL replicate_wild_ignore_table = ''"),
 	countStandbys: `(SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Slaves_connected')`,
+	killEndsWait:  true,
 	loggedFlush: []step{do(`SET @keelwright_logged = @@last_gtid`), do(flush), {
 		text:    signalIf(`CAST(@keelwright_logged AS BINARY) = CAST(@@last_gtid AS BINARY)`),
 		refusal: errors.New("mysql: the standby is sent nothing of this database, so a failover would lose it: change binlog_do_db or binlog_ignore_db"),

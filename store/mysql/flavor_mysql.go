@@ -45,9 +45,9 @@ var mySQL = &flavor{
 	moreSettings: `@@transaction_read_only, @@cte_max_recursion_depth, @@block_encryption_mode, @@windowing_use_high_precision`,
 	userVariables: `(SELECT variable_name, variable_value FROM performance_schema.user_variables_by_thread
 		WHERE thread_id = PS_CURRENT_THREAD_ID()) AS own`,
-	refusedNothing: `SELECT COUNT(*) FROM performance_schema.events_errors_summary_by_thread_by_error JOIN performance_schema.threads USING (thread_id)
-		WHERE thread_id = PS_CURRENT_THREAD_ID() AND error_number = ` + fmt.Sprint(wrongXAState) + ` AND sum_error_raised + sum_error_handled = 0 AND instrumented = 'YES'
-		AND (SELECT enabled FROM performance_schema.setup_instruments WHERE name = 'error') = 'YES'
+	refusals: `SELECT ` + hasMet(wrongXAState) + ` OR ` + hasMet(temporaryInXA) + `,
+		EXISTS (SELECT 1 FROM performance_schema.threads WHERE thread_id = PS_CURRENT_THREAD_ID() AND instrumented = 'YES')
+		AND EXISTS (SELECT 1 FROM performance_schema.setup_instruments WHERE name = 'error' AND enabled = 'YES') AND @@performance_schema_error_size > 0
 		AND NOT EXISTS (SELECT 1 FROM performance_schema.setup_consumers WHERE name LIKE '%instrumentation' AND enabled = 'NO')`,
 	variableKind: `REPLACE(JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(%[1]s), '$[0]')), 'UNSIGNED INTEGER', 'INT UNSIGNED')`,
 
@@ -64,13 +64,19 @@ var mySQL = &flavor{
 	loggedFlush:   []step{do(flush)}, // no filter is allowed
 
 	engineRule: "@@disabled_storage_engines",
-	// A session's next migration is counted, so its id will do for a survey.
+	// A session's next migration is counted, so its id will do for a survey; see processStage.
 	queryID: "id",
 	// Statements have no ids, so each look stands alone. Their clock counts the turns of a second, and so may be up to one ahead.
 	lastStatement: fmt.Sprint(`UUID_SHORT(), (time - 1) * 1000 + `, (sqlstore.StallLimit - sqlstore.IdleLimit).Milliseconds()),
 	routines: `SELECT 'routine', routine_schema, routine_name, COALESCE(routine_definition, '') FROM information_schema.routines
 		WHERE routine_schema <> 'sys'`,
 	require: requireOfMySQL,
+}
+
+// hasMet is whether the session has met an error.
+func hasMet(number int) string {
+	return fmt.Sprintf(`EXISTS (SELECT 1 FROM performance_schema.events_errors_summary_by_thread_by_error
+		WHERE thread_id = PS_CURRENT_THREAD_ID() AND error_number = %d AND sum_error_raised + sum_error_handled > 0)`, number)
 }
 
 // joinForMySQL lifts the application's limits from each query. A SHOW takes no hint, and obeys the limit on rows all the same.
@@ -87,7 +93,6 @@ func joinForMySQL(statements []string, in *session) string {
 }
 
 func requireOfMySQL(r *surveyor) (grants []string) {
-	const restart = ". Put this in its configuration, and restart it"
 	if r.succeeds(`SELECT 1 FROM information_schema.engines WHERE support <> 'NO' AND engine NOT IN ('InnoDB', 'PERFORMANCE_SCHEMA')
 		AND NOT FIND_IN_SET(engine, @@disabled_storage_engines)`) {
 		r.refuse(allowsOtherEngines+restart, "disabled_storage_engines = ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MRG_MYISAM,MyISAM")
@@ -100,6 +105,9 @@ func requireOfMySQL(r *surveyor) (grants []string) {
 	if !r.holds(`@@performance_schema`) {
 		r.refuse("the server does not show what a session waits for, or what it has left behind"+restart, "performance_schema = ON")
 	}
+	r.read(`SHOW GLOBAL STATUS WHERE variable_name = 'Innodb_redo_log_enabled' AND value <> 'ON'`, []any{new(any), new(any)}, func() {
+		r.refuse("the server keeps no redo log, so a crash would lose every vote", "ALTER INSTANCE ENABLE INNODB REDO_LOG;")
+	})
 	var only, ignored string
 	r.read(`SHOW BINARY LOG STATUS`, []any{new(any), new(any), &only, &ignored, new(any)}, func() {})
 	if only+ignored != "" {

@@ -17,20 +17,9 @@ var ErrEnded = errors.New("mysql: none of the handler's changes were kept: a han
 	"(in an ORM, turn off automatic transactions)")
 
 // The server refuses those statements, but a routine's handler can swallow the error. Code that has caught a failure then
-// believes that its ROLLBACK has undone the rest, and half of its change would commit. The server counts a statement even if it
-// refuses it, so the vote asks for that count.
-const (
-	migrationCounters = `'COM_CREATE_TABLE', 'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX',
-		'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_CREATE_DB', 'COM_DROP_DB', 'COM_CREATE_TRIGGER', 'COM_DROP_TRIGGER',
-		'COM_CREATE_PROCEDURE', 'COM_DROP_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_DROP_FUNCTION', 'COM_CREATE_PACKAGE_BODY', 'COM_DROP_PACKAGE_BODY',
-		'COM_DROP_PACKAGE', 'COM_GRANT', 'COM_GRANT_ROLE', 'COM_REVOKE', 'COM_REVOKE_ROLE', 'COM_REVOKE_ALL',
-		'COM_GRANT_ROLES', 'COM_REVOKE_ROLES', 'COM_IMPORT', 'COM_CHANGE_REPL_FILTER'`
-	endingCounters = migrationCounters + `, 'COM_BEGIN', 'COM_COMMIT', 'COM_ROLLBACK', 'COM_XA_START', 'COM_TRUNCATE', 'COM_LOCK_TABLES',
-		'COM_ALTER_SEQUENCE', 'COM_CREATE_SEQUENCE', 'COM_DROP_SEQUENCE', 'COM_ALTER_DB', 'COM_CREATE_USER', 'COM_ALTER_USER', 'COM_RENAME_USER',
-		'COM_DROP_USER', 'COM_CREATE_ROLE', 'COM_DROP_ROLE', 'COM_CREATE_EVENT', 'COM_ALTER_EVENT', 'COM_DROP_EVENT', 'COM_ALTER_PROCEDURE',
-		'COM_ALTER_FUNCTION', 'COM_FLUSH', 'COM_ANALYZE', 'COM_CHECK', 'COM_OPTIMIZE', 'COM_REPAIR'`
-	triedToEnd = "a statement that ends a transaction was refused, and its error was ignored, perhaps by a DECLARE HANDLER in a routine"
-)
+// believes that its ROLLBACK has undone the rest, and half of its change would commit. So the vote asks the server; see [transaction.wasRefused].
+const triedToEnd = "the server refused a statement, and its error was ignored, perhaps by a DECLARE HANDLER in a routine. " +
+	"MySQL also refuses a temporary table, unless the service's user has SESSION_VARIABLES_ADMIN"
 
 // guarded calls a handler with a [Tx] that works only until it returns. The server itself refuses to let
 // a statement end an XA transaction. But one that came after the outcome would commit on its own.

@@ -142,3 +142,34 @@ func TestATriggerThatIsNewToTheStoreLeavesNothingInASession(t *testing.T) {
 		sqltest.Check(t, store.Abort(ctx, req.Part))
 	}
 }
+
+// Alone, each procedure makes both its changes. The clerk has the guide's grants, with which MySQL allows no temporary table under XA.
+// The last two follow on the same store, to show that a refusal counts against no later part.
+func TestARoutineCannotKeepHalfOfAChangeBySwallowingAnyRefusal(t *testing.T) {
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
+	db.Do(`CREATE USER guest`, `CREATE ROLE visitor`, `GRANT visitor TO guest`, `CREATE TABLE logins (password TEXT)`)
+	store := open(t, asUser(db, "clerk", requiredGrants(db)...), runLines, mysql.WithConnections(1))
+	for n, c := range []struct {
+		statement string
+		refused   bool
+	}{
+		{`CREATE TEMPORARY TABLE scratch (n INT)`, isMySQL},
+		{`DROP SERVER IF EXISTS remote`, true},
+		{`SET PASSWORD FOR guest = ''`, true},
+		{`SET DEFAULT ROLE visitor ` + either("FOR", "TO") + ` guest`, true},
+		{`DO 0`, false},
+		{"SET @new = 'a'; UPDATE logins\nSET password = @new", false},
+	} {
+		db.Do(fmt.Sprintf(`CREATE PROCEDURE transfer%d() BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN END;
+			INSERT INTO counts VALUES (UUID(), -1); %s; INSERT INTO counts VALUES (UUID(), 1); END`, n, c.statement))
+		req := sqltest.Request(uint32(n), fmt.Sprintf(`CALL transfer%d()`, n))
+		err := store.Prepare(ctx, req)
+		if err == nil {
+			err = store.Commit(ctx, req.Part)
+		}
+		if errors.Is(err, mysql.ErrEnded) != c.refused || err != nil && !c.refused {
+			t.Errorf("%s: %v", c.statement, err)
+		}
+	}
+	db.WantTotal(0)
+}

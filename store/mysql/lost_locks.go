@@ -35,7 +35,7 @@ func (s *Store) checkLocks(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	var format int
+	var format int64
 	var global string
 	var held []string
 	err = read(ctx, conn, clean, "XA RECOVER", []any{&format, new(int), new(int), &global}, func() {

@@ -40,6 +40,12 @@ func onlyMariaDB(t *testing.T, what string) {
 	}
 }
 
+func onlyMySQL(t *testing.T, what string) {
+	if !isMySQL {
+		t.Skip("MariaDB has no ", what)
+	}
+}
+
 var dialect = sqltest.Dialect{
 	Kind:    either(localdb.MariaDB, localdb.MySQL),
 	Open:    func(ctx context.Context, dsn string) (sqltest.Store, error) { return mysql.Open(ctx, dsn, count) },

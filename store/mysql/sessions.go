@@ -23,7 +23,7 @@ const (
 	everySession = `autocommit = 1, unique_checks = 1`
 
 	// ownSession is for the connections that run none of the application's SQL.
-	ownSession = `NAMES utf8mb4, sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', sql_auto_is_null = 0,
+	ownSession = `NAMES utf8mb4, sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', sql_auto_is_null = 0, sql_quote_show_create = 1,
 		completion_type = 'NO_CHAIN', lock_wait_timeout = 86400, innodb_lock_wait_timeout = 1`
 
 	// partSession is for those that do. A wait there lasts until the lease or the vote's deadline ends it; see [transaction.limited].

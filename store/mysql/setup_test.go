@@ -199,3 +199,31 @@ func TestAStandbyWithAReplicationFilterGivesNoAnswersOncePromoted(t *testing.T) 
 		}
 	}
 }
+
+func TestAServerThatDoesNotSyncOrKeepsNoRedoLogGetsNoVote(t *testing.T) {
+	db := dialect.Apart(t, "innodb_flush_method=nosync").Database(t)
+	wantRefusal(t, db.DSN, "innodb_flush_method")
+	if !isMySQL { // it always has a redo log
+		return
+	}
+	db.Restart("innodb_flush_method=fsync")
+	store, req := open(t, db.DSN, count), sqltest.Request(1, "k")
+	db.Do(`ALTER INSTANCE DISABLE INNODB REDO_LOG`)
+	if err := store.Prepare(t.Context(), req); !strings.Contains(fmt.Sprint(err), "redo log") {
+		t.Fatalf("Prepare = %v", err)
+	}
+	db.Do(wantRefusal(t, db.DSN, "redo log")...)
+	sqltest.Check(t, store.Prepare(t.Context(), req))
+}
+
+// Hosted servers give their users everything but the database mysql. The setting changes how the server writes its grants.
+func TestGrantsCountThoughAnotherDatabaseIsExcepted(t *testing.T) {
+	onlyMySQL(t, "partial revokes")
+	db := dialect.Apart(t, "partial_revokes=ON").Database(t)
+	dsn := asUser(db, "clerk", "SELECT, TRIGGER, REFERENCES, PROCESS, SHOW_ROUTINE, REPLICATION CLIENT, XA_RECOVER_ADMIN ON *.*")
+	db.Do(`REVOKE SELECT, TRIGGER ON mysql.* FROM clerk@localhost`, `SET GLOBAL sql_quote_show_create = 0`)
+	open(t, dsn, count)
+	db.Do(`REVOKE TRIGGER ON ` + db.Name() + `.* FROM clerk@localhost`)
+	db.Do(wantRefusal(t, dsn, "GRANT TRIGGER")...)
+	open(t, dsn, count)
+}

@@ -32,6 +32,12 @@ type version struct {
 	migrations int64
 }
 
+const migrationCounters = `'COM_CREATE_TABLE', 'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX',
+		'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_CREATE_DB', 'COM_DROP_DB', 'COM_CREATE_TRIGGER', 'COM_DROP_TRIGGER',
+		'COM_CREATE_PROCEDURE', 'COM_DROP_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_DROP_FUNCTION', 'COM_CREATE_PACKAGE_BODY', 'COM_DROP_PACKAGE_BODY',
+		'COM_DROP_PACKAGE', 'COM_GRANT', 'COM_GRANT_ROLE', 'COM_REVOKE', 'COM_REVOKE_ROLE', 'COM_REVOKE_ALL',
+		'COM_GRANT_ROLES', 'COM_REVOKE_ROLES', 'COM_IMPORT', 'COM_CHANGE_REPL_FILTER', 'COM_ALTER_INSTANCE'`
+
 // A reading is what the server says of a survey.
 type reading struct {
 	version
@@ -91,6 +97,9 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	r.noteRunning(last, s.busyLock("id"))
 	r.checkRequirements()
 	r.checkEngines()
+	if r.holds(`@@innodb_flush_method IN ('nosync', 'littlesync')`) {
+		r.refuse("the server does not sync its files, so a power cut could lose a vote"+restart, "innodb_flush_method = O_DIRECT")
+	}
 	if r.holds(`@@` + s.flavor.semiSync("enabled")) {
 		r.checkKeys()
 	}
@@ -141,7 +150,8 @@ func (r *surveyor) read(query string, columns []any, each func()) {
 }
 
 // processStage changes when a migration has taken effect, which is before it lets go of its table and so before it leaves the list.
-const processStage = `CAST(CONCAT_WS(' ', command, state) AS BINARY)`
+// It has the text too, since MySQL gives a statement no id by which to tell it from its session's next.
+const processStage = `CAST(CONCAT_WS(' ', command, state, SHA2(info, 256)) AS BINARY)`
 
 // noteRunning finds the statements that may be migrations which the version has counted, and the stage that each is at.
 // The survey is current only while they all stay there. A plain query or write is no migration, and nor is any statement of a part.
@@ -216,7 +226,8 @@ var (
 func (r *surveyor) may(privilege, database string) bool {
 	grantees := map[string]bool{}
 	for _, grant := range r.grants {
-		if strings.HasPrefix(grant, "REVOKE ") && strings.Contains(grant, privilege) { // MySQL's exception to a grant on all of the server
+		revoked, from, _ := strings.Cut(grant, " ON ") // MySQL's exception to a grant on all of the server
+		if strings.HasPrefix(revoked, "REVOKE ") && strings.Contains(revoked, privilege) && (database == "" || strings.HasPrefix(from, quoteName(database)+".")) {
 			return false
 		}
 	}

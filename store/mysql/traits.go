@@ -25,6 +25,7 @@ const (
 	fillsSession                    // change one of those
 	asksForLast                     // ask for a result of the statement before
 	runsCode                        // be stored code, and so have statements of its own
+	setsAccount                     // change an account by a SET, which commits, and which MariaDB counts like any other
 
 	// unknown is for code that is built as it runs, or that the store's user may not see.
 	unknown = swallows | sharesLocks | writes | usesSession | fillsSession | asksForLast | runsCode
@@ -52,6 +53,9 @@ var assigns = regexp.MustCompile(`(?is)@\s*[\pL\pN_$.]*\s*[-:=/#?'"\x60]|\b(into
 
 // forShare matches MySQL's FOR SHARE, also with a comment between its words. Both are too common to be a sign.
 var forShare = regexp.MustCompile(`(?i)for\s*(share|[-/#*])`)
+
+// accountSetting leaves out an UPDATE of a column named password.
+var accountSetting = regexp.MustCompile(`(?i)set\s+(default\s+role|password\s+for)|(^|[;'"]|\*/|(--|#).*|\b(begin|then|else))\s*set\s+password\b`)
 
 // words is a set of them, in lower case. It has "", each word that comes before a dot also with that dot, and "@" if there is one.
 type words map[string]bool
@@ -125,6 +129,9 @@ func ownTraits(sql string, w words) (found traits) {
 	}
 	if w["share"] && forShare.MatchString(sql) {
 		found |= sharesLocks
+	}
+	if (w["password"] || w["role"]) && accountSetting.MatchString(sql) {
+		found |= setsAccount
 	}
 	if w["@"] && assigns.MatchString(sql) {
 		found |= fillsSession

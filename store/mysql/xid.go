@@ -27,13 +27,13 @@ const xidHalf = 64
 // When MySQL recovers from a crash, it looks each prepared transaction up in a tree, and rolls back those that it does not find. The tree's
 // order is wrong: one name is less than another if its format is, or if the rest of it is. So where formats differ, about half are lost, and
 // another program's format is enough for that. Only a name that is greatest in both ways is always found. So in MySQL each of ours has
-// the greatest format and lengths, and begins with one of the greatest bytes, which stands for its format.
-const greatestFormatID = math.MaxInt32
+// the greatest format and lengths, and begins with one of the greatest bytes, which stands for its format. InnoDB keeps a format in 32 bits, with no sign.
+const greatestFormatID = math.MaxUint32
 
-var formatsByByte = []int{formatID, workFormatID, fullFormatID} // from 0xff down
+var formatsByByte = []int64{formatID, workFormatID, fullFormatID} // from 0xff down
 
 // name returns the operand of XA statements, which take no parameters. Only in a full name may the data end with a zero.
-func (s *Store) name(format int, global, branch string) string {
+func (s *Store) name(format int64, global, branch string) string {
 	if s.flavor.misordersNames {
 		var data [2 * xidHalf]byte
 		data[0] = byte(math.MaxUint8 - slices.Index(formatsByByte, format))
@@ -43,12 +43,12 @@ func (s *Store) name(format int, global, branch string) string {
 	return spell(format, global, branch)
 }
 
-func spell(format int, global, branch string) string {
+func spell(format int64, global, branch string) string {
 	return fmt.Sprintf("X'%x', X'%x', %d", global, branch, format)
 }
 
 // unwrap returns the format and the two strings, as one, that name was given. A full name keeps its padding.
-func unwrap(format int, data string) (int, string) {
+func unwrap(format int64, data string) (int64, string) {
 	if format != greatestFormatID || len(data) != 2*xidHalf || math.MaxUint8-int(data[0]) >= len(formatsByByte) {
 		return format, data
 	}
@@ -120,7 +120,8 @@ type listing struct {
 
 // listed returns the store's prepared transactions, attached or not.
 func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright.Part]listing, err error) {
-	var format, globalBytes, branchBytes int
+	var format int64
+	var globalBytes, branchBytes int
 	var data string
 	var works []string
 	var malformed error
