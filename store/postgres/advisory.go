@@ -23,17 +23,17 @@ const (
 	countAdvisory = `(SELECT pg_catalog.count(*) ` + ownLocks + ` AND locktype = 'advisory')`
 
 	// hadSessionLock takes that count as had. The server lists both kinds of advisory lock alike, but only those for the session
-	// can be released. The work has one of its own.
-	hadSessionLock = `CASE WHEN had <= 1 THEN false WHEN pg_catalog.pg_advisory_unlock_all()::text IS NOT NULL THEN had <> ` + countAdvisory + ` END`
-	hasSessionLock = `(SELECT ` + hadSessionLock + ` FROM (SELECT ` + countAdvisory + ` OFFSET 0) AS locks (had))`
+	// can be released. It takes as own how many the store has: the work's, and in a vote the part's too.
+	hadSessionLock = `CASE WHEN had <= own THEN false WHEN pg_catalog.pg_advisory_unlock_all()::text IS NOT NULL THEN had <> ` + countAdvisory + ` END`
+	hasSessionLock = `(SELECT ` + hadSessionLock + ` FROM (SELECT ` + countAdvisory + `, 1 OFFSET 0) AS locks (had, own))`
 )
 
 // surveyLocks fails if this session has such a lock, and otherwise gives the list of a [survey] and the microseconds that it took.
 var surveyLocks = `SELECT list, (pg_catalog.date_part('epoch', pg_catalog.clock_timestamp() - pg_catalog.statement_timestamp()) * 1e6)::pg_catalog.int8,
 	` + refuseIf(hadSessionLock, foundSessionLock) + ` FROM (
-	SELECT pg_catalog.string_agg(pg_catalog.concat('(', pid, ' ', key, ')'), '') FILTER (WHERE n = 1), pg_catalog.max(n) FILTER (WHERE pid = pg_catalog.pg_backend_pid())
+	SELECT pg_catalog.string_agg(pg_catalog.concat('(', pid, ' ', key, ')'), '') FILTER (WHERE n = 1), pg_catalog.max(n) FILTER (WHERE pid = pg_catalog.pg_backend_pid()), 2
 	FROM (SELECT pid, pg_catalog.min(objid), pg_catalog.count(*) FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid IS NOT NULL GROUP BY pid) AS holders (pid, key, n)
-) AS survey (list, had)`
+) AS survey (list, had, own)`
 
 // A survey lists the sessions that had only one advisory lock. Each has its lock's key, since a process id alone could be another server's.
 type survey struct {

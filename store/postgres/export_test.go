@@ -15,3 +15,10 @@ func (s *Store) WatchLocksAt(ctx context.Context, connString string) error {
 	}
 	return err
 }
+
+// HasSparedAVote reports whether the latest reading of the server's locks has served a vote besides its own.
+func (s *Store) HasSparedAVote() bool {
+	s.surveyor.mu.Lock()
+	defer s.surveyor.mu.Unlock()
+	return s.surveyor.latest.spared
+}

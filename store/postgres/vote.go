@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -107,16 +108,10 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 // hold prepares the work. PREPARE TRANSACTION ends the application's last database transaction, so it has that one's role and settings.
 func (w *work) hold(ctx context.Context, req keelwright.Request) error {
 	p := w.preparation(req.Part, w.store.name(req))
-	if w.joined {
-		if report := w.store.surveyor.await(ctx, w.holder, w.lastUsed); report != nil {
-			var values []string
-			defer func() { report(values) }()
-			p.before, p.found = p.before.do(surveyLocks), func(row []string) { values = row[2:] } // the check and the exchange give one each
-		}
-	}
 	if w.doubtful && w.crossed || strings.HasSuffix(p.name, rosterInTable) {
 		return w.holdChecked(ctx, p, req.Roster)
 	}
+	defer w.addSurvey(ctx, &p)()
 	if !w.isBorrowed() {
 		err := w.store.hold(ctx, p)
 		w.isTidy = err == nil
@@ -127,6 +122,22 @@ func (w *work) hold(ctx context.Context, req keelwright.Request) error {
 	}
 	w.isTidy = true
 	return w.store.findPrepared(ctx, p.name)
+}
+
+// addSurvey has a vote look for locks for the session, unless another has done so for it. Others wait for the result
+// until that is found, or the caller ends the survey.
+func (w *work) addSurvey(ctx context.Context, p *preparation) (end func()) {
+	var report func([]string)
+	if w.joined {
+		report = w.store.surveyor.await(ctx, w.holder, w.lastUsed)
+	}
+	if report == nil {
+		return func() {}
+	}
+	var once sync.Once
+	p.before = p.before.do(surveyLocks)
+	p.found = func(row []string) { once.Do(func() { report(row[2:]) }) } // the check and the exchange give one each
+	return func() { once.Do(func() { report(nil) }) }
 }
 
 func (w *work) preparation(part keelwright.Part, name string) preparation {

@@ -68,6 +68,29 @@ func TestALockForTheSessionIsRefusedWhoeverElseVotes(t *testing.T) {
 	db.WantTotal(4)
 }
 
+// A roster that is too long for its part's name takes the same path as work that is checked after its prepare.
+func TestVotesWithLongRostersShareAReadingOfTheLocks(t *testing.T) {
+	t.Parallel()
+	db := dialect.Private(t)
+	store := open(t, db.DSN, count)
+	var works []joiner
+	for n, statement := range []string{`SELECT pg_advisory_xact_lock(6)`, `SELECT 1`, `SELECT pg_advisory_lock(7)`} {
+		works = append(works, newJoiner(t, store, uint32(n)))
+		sqltest.Check(t, works[n].exec(statement))
+	}
+	vote := func(j joiner) error {
+		req := sqltest.Request(j.n, "")
+		req.Roster = make([]byte, 200)
+		return errors.Join(j.Prepare(t.Context(), req), store.Abort(t.Context(), req.Part))
+	}
+	if sqltest.Check(t, errors.Join(vote(works[0]), vote(works[1]))); !store.HasSparedAVote() {
+		t.Error("the second vote has read the locks again")
+	}
+	if err := vote(works[2]); err == nil || !strings.Contains(err.Error(), "pg_advisory_xact_lock") {
+		t.Errorf("a lock for the session: %v", err)
+	}
+}
+
 func TestTheLastTransactionEndsAsAtACommit(t *testing.T) {
 	t.Parallel()
 	db := dialect.Private(t)
