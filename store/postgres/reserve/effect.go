@@ -81,6 +81,14 @@ func (e *effect) Root() string { return rootOf(e.regclass()) }
 func (e *effect) Origin() string     { return originOf(e.regclass()) }
 func (e *effect) RowsOrigin() string { return originOf("t.tableoid") }
 
+// OriginAt is the origin's place among the arguments. It follows the values, and a take's amount.
+func (e *effect) OriginAt() int {
+	if e.Kind == "take" {
+		return len(e.params) + 1
+	}
+	return len(e.params)
+}
+
 // Reshaped is a condition that holds if the table has gained an index or a trigger that the effect does not allow for.
 func (e *effect) Reshaped() string {
 	return fmt.Sprintf("NOT %s <@ %s", shapeOf(e.regclass()), literals(e.table.shape))

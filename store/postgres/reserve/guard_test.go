@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -245,4 +246,55 @@ func TestACountersGuardOutlivesAChangeOfItsColumn(t *testing.T) {
 		h.want(err, errFailed, "could lose reservations")
 	}
 	h.Do(`ALTER TABLE vessels RENAME free TO spare`, `UPDATE vessels SET spare = 1`)
+}
+
+// The first part's row goes with its table, so the second part claims the same key, and commits.
+func TestAnAbortDeletesNoRowThatAnotherHasClaimedSince(t *testing.T) {
+	const (
+		plain       = `CREATE TABLE quays (name text PRIMARY KEY, ship text)`
+		north       = `CREATE TABLE north PARTITION OF quays DEFAULT`
+		partitioned = plain + ` PARTITION BY LIST (name);` + north
+	)
+	quays := &reserve.Unique{Table: "quays", Key: []string{"name"}, Columns: []string{"ship"}}
+	for name, c := range map[string]struct{ create, change string }{
+		"a new table":     {plain, `DROP TABLE quays;` + plain},
+		"a new partition": {partitioned, `DROP TABLE north;` + north},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(c.create)
+			h.serve(func(hold *reserve.Hold, ship string) { hold.Claim(quays, "north", ship) }, quays)
+			h.ok(h.send(1, "aurora"))
+			h.Do(c.change)
+			h.ok(h.send(2, "borealis"), h.abort(2), h.send(3, "borealis"), h.commit(3))
+			err := h.abort(1)
+			h.wantNumber(`SELECT count(*) FROM quays WHERE ship = 'borealis'`, 1)
+			h.want(err, errFailed, "has been replaced")
+			h.Do(`DELETE FROM quays`)
+			h.ok(h.abort(1))
+		})
+	}
+}
+
+func TestAnAbortUndoesNothingThatWasReplacedInTheSameTable(t *testing.T) {
+	quays := &reserve.Unique{Table: "quays", Key: []string{"name"}}
+	for name, change := range map[string]string{
+		"a claimed row":      `TRUNCATE quays; INSERT INTO quays VALUES ('north')`,
+		"a counter's column": `ALTER TABLE vessels ALTER free TYPE int USING 10`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Fails(t, "sql-470")
+			h := emptyHarbor(t)
+			h.Do(`CREATE TABLE quays (name text PRIMARY KEY, n serial)`, `CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`, `INSERT INTO vessels VALUES ('aurora', 10)`)
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Claim(quays, "north"); hold.Take(slots, 3, "aurora") }, quays, slots)
+			h.ok(h.send(1, ""))
+			h.Do(change)
+			const others = `SELECT count(*) FROM quays WHERE n > 1`
+			before := h.Number(others)
+			_ = h.abort(1) // it may refuse
+			if after, free := h.Number(others), h.Number(freeOnAurora); after != before || free > 10 {
+				t.Errorf("the abort has left %d of %d rows that were not its own, and %d of 10 slots", after, before, free)
+			}
+		})
+	}
 }

@@ -108,6 +108,9 @@ func (h *Hold) add(d declaration, numbers []int64, values []any) {
 			args = append(appendString(args, e.table.origin), ',')
 		}
 	}
+	if e.Kind == "claim" {
+		args = appendString(args, e.table.origin)
+	}
 	if e.Custom != nil {
 		args = strconv.AppendUint(args, uint64(e.signature), 10)
 	}
