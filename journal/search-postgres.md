@@ -5,9 +5,9 @@ The vote became one round trip, rosters were abbreviated, the agent lost message
 ## Found
 
 **An abort deleted another's row.** A part claimed a key, the table or its partition was dropped and made again, and a second part claimed the key and committed. The first one's abort then deleted that row.
-Takes had just been given an origin for the same reason. The rule now covers both: a use is undone only in the table where it was made (`TestAnAbortDeletesNoRowThatAnotherHasClaimedSince`).
+Takes had just been given an origin for the same reason. The rule now covers both: a use is undone only in the table where it was made (`TestAnAbortDeletesNoRowFromAnotherTable`).
 The price is that a claim which was copied to a new table while it was held, and then aborts, waits for an operator. A claim that an earlier release saved has no origin.
-A change within one table is still open: [sql-470](bugs/sql-470-an-abort-after-a-change-in-place.md).
+The same within one table is [sql-470](bugs/sql-470-an-abort-after-a-change-in-place.md).
 
 **Checked votes went one at a time.** A vote with a long roster, or with a setting to check, kept its turn at `pg_locks` through all its round trips and flushes, and then published nothing.
 So each of the others waited for up to 200 ms, and made its own reading. Now the first round trip publishes it (`TestVotesWithLongRostersShareAReadingOfTheLocks`).

@@ -78,8 +78,18 @@ func (e *effect) regclass() string { return literal(e.table.sql) + "::regclass" 
 func (e *effect) Root() string { return rootOf(e.regclass()) }
 
 // Origin is [originOf] the table, and RowsOrigin that of the table or partition which has the row t.
-func (e *effect) Origin() string     { return originOf(e.regclass()) }
-func (e *effect) RowsOrigin() string { return originOf("t.tableoid") }
+func (e *effect) Origin() string     { return e.originIn(e.regclass()) }
+func (e *effect) RowsOrigin() string { return e.originIn("t.tableoid") }
+
+// originIn adds, for a take, its column's number and version and the table's file. An ALTER that rewrites the column changes
+// both of the last two. VACUUM FULL changes only the file, and any other ALTER of the column only the version.
+func (e *effect) originIn(oid string) string {
+	if e.Kind != "take" {
+		return originOf(oid)
+	}
+	return fmt.Sprintf(`concat_ws(' ', %s, (SELECT a.attnum || ' ' || a.xmin::text FROM pg_attribute a
+		WHERE a.attrelid = %s AND a.attname = (parse_ident(%s))[1]::name), pg_relation_filenode(%[2]s))`, originOf(oid), oid, literal(e.Column))
+}
 
 // OriginAt is the origin's place among the arguments. It follows the values, and a take's amount.
 func (e *effect) OriginAt() int {
@@ -305,7 +315,27 @@ func (u *Unique) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	}
 	e.setParams(columns[:len(given)], len(u.Key))
 	e.lockKeys(t, given)
+	// Should the held row be deleted, the lock and its guard keep the key from any other row, which an abort would then delete.
+	if e.wholeKeys = nil; canHash(ctx, conn, e.Key) {
+		e.wholeKeys = slices.DeleteFunc(slices.Clone(e.Locks), func(key []value) bool { return !isKeyOf(e, key) })
+	}
 	return e, errors.Join(t.checkKey(u.Key), t.checkInsert(written))
+}
+
+// isKeyOf reports whether some values are those of an effect's key, in any order.
+func isKeyOf(e *effect, values []value) bool {
+	return len(values) == len(e.Key) && !slices.ContainsFunc(values, func(v value) bool { return !slices.Contains(e.Key, v) })
+}
+
+// canHash asks the server, in the caller's transaction. It has no hash for a few types, such as money and bit.
+func canHash(ctx context.Context, conn *pgx.Conn, key []value) bool {
+	var nulls []string
+	for _, v := range key {
+		nulls = append(nulls, "(NULL::"+v.Type+"[])[1]") // a domain may forbid a null
+	}
+	_, err := conn.Exec(ctx, "SAVEPOINT hashing; SELECT hash_record_extended(ROW("+strings.Join(nulls, ", ")+"), 0)")
+	_, _ = conn.Exec(ctx, "ROLLBACK TO hashing") // if this fails, so does the caller's next statement
+	return err == nil
 }
 
 func (r *Rows) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {

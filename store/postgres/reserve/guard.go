@@ -10,8 +10,8 @@ import (
 )
 
 // A row of [Rows] is in no table while its part is held, so the server would let the application take its key or delete
-// its parent, and the commit would then fail. Guards have the server refuse those. Another refuses a write to a [Counter]
-// unless the writer has said that it only adds or subtracts. They are in guards.sql.
+// its parent, and the commit would then fail. Guards have the server refuse those, and a second row with the key of a held [Unique].
+// Another refuses a write to a [Counter] unless the writer has said that it only adds or subtracts. They are in guards.sql.
 
 // A guard is named for its definition, so that each release has those that it needs, and shares those that are the same.
 type guard struct {
@@ -35,17 +35,17 @@ type guard struct {
 // guardMark stands for a guard's name until that is known.
 const guardMark = hashMark
 
-// guardEffects gives each [Rows] and each [Counter] its guards, and returns them all.
+// guardEffects gives each [Rows], [Unique] and [Counter] its guards, and returns them all.
 func guardEffects(schema string, effects []*effect) (all []*guard, _ error) {
 	for _, e := range effects {
 		if e.Kind == "take" {
 			all = append(all, &guard{Effect: e, IsCounter: true})
 		}
-		if e.Kind != "insert" {
-			continue
-		}
 		if len(e.wholeKeys) > 0 {
 			all = append(all, &guard{Effect: e, Keys: withLabels(e.wholeKeys)})
+		}
+		if e.Kind != "insert" {
+			continue
 		}
 		for _, key := range e.table.foreign {
 			g := &guard{Effect: e, Parent: key.SQL, To: key.To}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -248,8 +247,8 @@ func TestACountersGuardOutlivesAChangeOfItsColumn(t *testing.T) {
 	h.Do(`ALTER TABLE vessels RENAME free TO spare`, `UPDATE vessels SET spare = 1`)
 }
 
-// The first part's row goes with its table, so the second part claims the same key, and commits.
-func TestAnAbortDeletesNoRowThatAnotherHasClaimedSince(t *testing.T) {
+// The first part's row goes with its table, and so does the guard, so the application can insert the same key.
+func TestAnAbortDeletesNoRowFromAnotherTable(t *testing.T) {
 	const (
 		plain       = `CREATE TABLE quays (name text PRIMARY KEY, ship text)`
 		north       = `CREATE TABLE north PARTITION OF quays DEFAULT`
@@ -257,8 +256,9 @@ func TestAnAbortDeletesNoRowThatAnotherHasClaimedSince(t *testing.T) {
 	)
 	quays := &reserve.Unique{Table: "quays", Key: []string{"name"}, Columns: []string{"ship"}}
 	for name, c := range map[string]struct{ create, change string }{
-		"a new table":     {plain, `DROP TABLE quays;` + plain},
-		"a new partition": {partitioned, `DROP TABLE north;` + north},
+		"a new table": {plain, `DROP TABLE quays;` + plain},
+		"a new partition": {partitioned, `DROP TABLE north; CREATE TABLE north (LIKE quays);
+			INSERT INTO north VALUES ('north', 'borealis'); ALTER TABLE quays ATTACH PARTITION north DEFAULT`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := emptyHarbor(t)
@@ -266,7 +266,7 @@ func TestAnAbortDeletesNoRowThatAnotherHasClaimedSince(t *testing.T) {
 			h.serve(func(hold *reserve.Hold, ship string) { hold.Claim(quays, "north", ship) }, quays)
 			h.ok(h.send(1, "aurora"))
 			h.Do(c.change)
-			h.ok(h.send(2, "borealis"), h.abort(2), h.send(3, "borealis"), h.commit(3))
+			h.Do(`INSERT INTO quays VALUES ('north', 'borealis') ON CONFLICT DO NOTHING`)
 			err := h.abort(1)
 			h.wantNumber(`SELECT count(*) FROM quays WHERE ship = 'borealis'`, 1)
 			h.want(err, errFailed, "has been replaced")
@@ -276,25 +276,44 @@ func TestAnAbortDeletesNoRowThatAnotherHasClaimedSince(t *testing.T) {
 	}
 }
 
-func TestAnAbortUndoesNothingThatWasReplacedInTheSameTable(t *testing.T) {
-	quays := &reserve.Unique{Table: "quays", Key: []string{"name"}}
-	for name, change := range map[string]string{
-		"a claimed row":      `TRUNCATE quays; INSERT INTO quays VALUES ('north')`,
-		"a counter's column": `ALTER TABLE vessels ALTER free TYPE int USING 10`,
+func TestNobodyGetsTheKeyOfAHeldClaimWhoseRowHasGone(t *testing.T) {
+	quays, fares := &reserve.Unique{Table: "quays", Key: []string{"name"}}, &reserve.Unique{Table: "fares", Key: []string{"fare"}}
+	h := emptyHarbor(t)
+	h.Do(`CREATE DOMAIN label AS text NOT NULL`, `CREATE TABLE quays (name label PRIMARY KEY)`, `CREATE TABLE fares (fare money PRIMARY KEY)`)
+	h.serve(func(hold *reserve.Hold, _ string) {
+		hold.Claim(quays, "north")
+		hold.Claim(fares, "1") // a key that has no hash can still be claimed
+	}, quays, fares)
+	const insert = `INSERT INTO quays VALUES ('north')`
+	for i, change := range []string{`TRUNCATE quays, fares`, `DELETE FROM quays; DELETE FROM fares`, `UPDATE quays SET name = 'south'; DELETE FROM fares`} {
+		h.ok(h.send(2*i, ""))
+		h.Do(change)
+		_, err := h.Exec(insert)
+		h.want(err, errFailed, "is held by")
+		h.want(h.send(2*i+1, ""), keelwright.ErrConflict, "is held by")
+		h.ok(h.abort(2 * i))
+	}
+	h.Do(insert)
+}
+
+func TestAnAbortAddsNothingToAColumnThatWasRewritten(t *testing.T) {
+	for change, harmless := range map[string]bool{
+		`ALTER TABLE vessels ALTER free TYPE int USING 10`:       false,
+		`ALTER TABLE vessels DROP free, ADD free int DEFAULT 10`: false,
+		`ALTER TABLE vessels ALTER free SET DEFAULT 1`:           true,
+		`VACUUM FULL vessels`:                                    true,
 	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Fails(t, "sql-470")
+		t.Run(change, func(t *testing.T) {
 			h := emptyHarbor(t)
-			h.Do(`CREATE TABLE quays (name text PRIMARY KEY, n serial)`, `CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`, `INSERT INTO vessels VALUES ('aurora', 10)`)
-			h.serve(func(hold *reserve.Hold, _ string) { hold.Claim(quays, "north"); hold.Take(slots, 3, "aurora") }, quays, slots)
+			h.Do(`CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`, `INSERT INTO vessels VALUES ('aurora', 10)`)
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Take(slots, 3, "aurora") }, slots)
 			h.ok(h.send(1, ""))
 			h.Do(change)
-			const others = `SELECT count(*) FROM quays WHERE n > 1`
-			before := h.Number(others)
-			_ = h.abort(1) // it may refuse
-			if after, free := h.Number(others), h.Number(freeOnAurora); after != before || free > 10 {
-				t.Errorf("the abort has left %d of %d rows that were not its own, and %d of 10 slots", after, before, free)
+			h.ok(h.send(2, ""), h.abort(2))
+			if err := h.abort(1); (err == nil) != harmless {
+				t.Errorf("Abort = %v", err)
 			}
+			h.wantNumber(freeOnAurora, 10)
 		})
 	}
 }
