@@ -27,6 +27,8 @@ One thrifty link in virtual time, with a prepare, a vote and an outcome of a few
 
 So that link alone is a little over twice. The busy links share packets, and all of `harborline` sent 3,790 to 3,880 bytes a booking against 2,036 with no loss, at the same interval. That is 1.9 times, where it was 1.45.
 
+The price in packets is plain in two older tests. At 5% loss an exchange takes 6.02, where its limit was 3.8, and 2,000 coalesced intervals take 3,835, where it was 2,600. Both now bound the moments at which packets leave more tightly than that, and the packets at the new counts.
+
 These are single runs of 5 s on a 32-core machine, with the switches of `17d67195`. Each pair differs only in the copies, unless it says otherwise.
 
 | | p99 without, ms | with | CPU without, µs | with |
