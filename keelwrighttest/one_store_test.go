@@ -216,7 +216,12 @@ func TestAStoreKeepsItsNameUntilItIsReplacedOnPurpose(t *testing.T) {
 	t.Parallel()
 	cluster, old, empty := keelwrighttest.New(t), openVessel(t), openVessel(t)
 	profile := cluster.ServiceProfile("vessel")
-	cluster.Serve(old, "vessel")()
+	stop := cluster.Serve(old, "vessel")
+	// A session counts as connected before its claim arrives. A commit shows that the claim was accepted.
+	if _, err := cluster.Client().Exec(patiently(t), []keelwright.Op{{Service: "vessel"}}, keelwright.ReadYourWrites()); err != nil {
+		t.Fatal(err)
+	}
+	stop()
 	for i := range keelwrighttest.Acceptors {
 		cluster.StopAcceptor(i)
 		cluster.StartAcceptor(i)
