@@ -31,7 +31,7 @@ func (h *Host) check(q *steps.Query, service, key string) {
 		h.respond(route, reply.Encode())
 	case errors.Is(err, errAnothersKey): // which asking again would not mend
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: service, Reason: err.Error()}))
-	case !errors.Is(err, ErrConflict):
+	case !errors.Is(err, ErrConflict) && !errors.Is(err, ErrNoRoom): // those pass, and the client repeats a question that has no answer
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}))
 	}
 }
