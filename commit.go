@@ -57,9 +57,11 @@ func noTurn() error { return &RefusedError{Cause: CauseBusy, RetryAfter: client.
 // endingOf takes the result of a try.
 func endingOf(err error) sdk.Ending {
 	if aborted, ok := errors.AsType[*AbortedError](err); ok {
-		return sdk.Ending{Conflict: aborted.Cause == CauseConflict, Contended: aborted.Cause == CauseContended, Service: aborted.Service}
+		// Work that is turned down had its rows. If it did not count, rare conflicts would seem to be all that happens.
+		turnedDown := aborted.Cause == CauseDeclined || aborted.Cause == CauseFailed && aborted.Service == ""
+		return sdk.Ending{Finished: turnedDown, Conflict: aborted.Cause == CauseConflict, Contended: aborted.Cause == CauseContended, Service: aborted.Service}
 	}
-	return sdk.Ending{Committed: err == nil}
+	return sdk.Ending{Finished: err == nil}
 }
 
 // worthRetrying reports whether the same work is likely to commit if it is tried again now.

@@ -33,6 +33,7 @@ A watcher that rests for eight times its look showed no gain by itself: 247 agai
 
 - The first bound had no ceiling until a round ended. A burst put 300 in flight, which took over two seconds to drain. Now the first conflict caps it at about what is in flight.
 - Rounds of one or two tries would take a single stuck row for a collapse. A round now needs sixteen tries or three conflicts, and late retries take no room.
+- At first only commits and conflicts were counted. Where nearly all work is declined, or given up by its own function, one conflict in a hundred tries then took the bound to one, and nothing raised it. Such tries now count as commits do.
 - With "quick" at 20 ms, a model of a store in virtual time settled at 88% of its best. At 10 ms it passes 90%.
 - Ordering was first left out for services that looked slow. Waits for rows made them all look so, and long waits with no order gave 2 commits a second.
 - With the embedded store at a skew of 1.3, turns made cold bookings wait 33 ms in place of 2. That store knows which key is hot, so its `ErrContended` now suspends turns for a second, and they wait 2 to 4 ms.

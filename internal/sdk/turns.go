@@ -119,8 +119,9 @@ func (q *Turns) admit() {
 
 // An Ending is what became of a try. It is the zero value after any other failure than a conflict.
 type Ending struct {
-	Committed, Conflict, Contended bool
-	Service                        string // that had the conflict
+	Finished            bool // it committed, or the application turned it down
+	Conflict, Contended bool
+	Service             string // that had the conflict
 }
 
 // End ends a turn.
@@ -129,7 +130,7 @@ func (q *Turns) End(t Turn, e Ending) {
 	if t.expiry != nil && t.expiry.Stop() {
 		defer q.vacate()
 	}
-	if !e.Conflict && !e.Contended && !(e.Committed && q.engaged.Load()) {
+	if !e.Conflict && !e.Contended && !(e.Finished && q.engaged.Load()) {
 		return
 	}
 	q.mu.Lock()

@@ -40,7 +40,7 @@ func (s *hotStore) book() {
 		if time.Sleep(time.Duration(crowd) * time.Millisecond); stuck {
 			time.Sleep(40 * time.Millisecond)
 		}
-		if s.End(turn, Ending{Committed: !conflict, Conflict: conflict, Service: "vessel"}); !conflict {
+		if s.End(turn, Ending{Finished: !conflict, Conflict: conflict, Service: "vessel"}); !conflict {
 			s.commits.Add(1)
 			return
 		}
