@@ -392,23 +392,116 @@ func TestAServiceThatReachesOnlyAMajorityStillSettles(t *testing.T) {
 	t.Parallel()
 	for name, inReach := range map[string]int{"control": 3, "one link is cut": 2} {
 		t.Run(name, func(t *testing.T) {
-			if inReach < 3 {
-				knownbug.Fails(t, "core-271")
-			}
 			c := newContest(1, 1)
 			c.heal()
 			n := c.serveVolume(volume{}, 0)
-			for ; c.now < time.Minute; c.now += 50 * time.Millisecond {
-				for _, a := range c.acceptors {
-					a.Tick(c.now)
-				}
-				c.settle(c.stores, c.acceptors[:inReach])
-				n.Machine.(*participant.Participant).Reviewed(c.now-time.Second, nil, true)
-			}
+			c.runReaching(time.Minute, c.acceptors[:inReach])
 			if len(n.marker.floors) == 0 {
 				t.Error("no floor has risen in a minute")
 			}
 		})
+	}
+}
+
+// acceptedAlone returns a contest whose first acceptor has accepted a part's commit, and has been cut off before any other heard
+// of it. The process that voted has died.
+func acceptedAlone(data volume) (*contest, protocol.Part) {
+	c, part := newContest(1, 1), nthPart(1)
+	first := c.serveVolume(data, 0)
+	c.heal()
+	c.run(time.Second)
+	part.ID.Epoch = first.Machine.(*participant.Participant).ContactOf(0).Notice.Epoch
+	c.remove(first)
+	c.isolate(c.acceptors[0])
+	c.acceptors[0].logged(protocol.Phase2a{ID: part.ID, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: []string{part.Service}}}})
+	return c, part
+}
+
+// runReaching lets the acceptors reach each other, and the stores reach only some.
+func (c *contest) runReaching(d time.Duration, inReach []*contestant) {
+	for end := c.now + d; c.now < end; c.now += 50 * time.Millisecond {
+		for _, a := range c.acceptors {
+			a.Tick(c.now)
+		}
+		c.settle(c.acceptors, c.acceptors)
+		c.settle(c.stores, inReach)
+		for _, n := range c.stores {
+			n.Machine.(*participant.Participant).Reviewed(c.now-time.Second, nil, true)
+		}
+	}
+}
+
+func TestACommitThatOnlyAClosingChoseIsShownByTheOtherMembers(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		for _, lost := range []bool{false, true} {
+			data := volume{}
+			c, part := acceptedAlone(data)
+			if !lost {
+				data[seriesOf(part)] = 1
+			}
+			if c.acceptors[0].sync(); restarts {
+				c.restart(c.acceptors[0])
+			}
+			c.runReaching(time.Minute, c.acceptors[1:])
+			next := c.serveVolume(data, 0)
+			if c.settle(c.stores, c.acceptors[1:]); next.refused != lost {
+				t.Errorf("whether the part is lost is %t, and whether the store is refused is %t (after a restart: %t)", lost, next.refused, restarts)
+			}
+			c.runReaching(30*time.Second, c.acceptors[1:])
+			if passed := next.marker.floors.Of(part.ID.Epoch.Series) > part.ID.Epoch.Number; passed == lost {
+				t.Errorf("whether the part is lost is %t, and so is whether a floor has passed it (after a restart: %t)", lost, restarts)
+			}
+		}
+	}
+}
+
+func TestACommitThatEveryMemberHasIsNotListedAgainAtItsClosing(t *testing.T) {
+	t.Parallel()
+	c, _ := acceptedAlone(volume{})
+	log := c.acceptors[0].log
+	for _, a := range c.acceptors[1:] {
+		a.logged(log[len(log)-1])
+	}
+	c.runReaching(time.Minute, nil)
+	for _, a := range c.acceptors {
+		for _, m := range a.log {
+			if _, is := m.(protocol.Request); is {
+				t.Errorf("acceptor %d has written %+v", a.who.Member, m)
+			}
+		}
+	}
+}
+
+func TestOlderCommitsThatArePassedOnPushOutNoLaterOne(t *testing.T) {
+	withLoss(t, 1, func(c *contest, data volume, part protocol.Part) *contestant {
+		c.accept(part, c.acceptors...)
+		for n := range uint32(12_000) {
+			data[seriesOf(nthPart(n+2))] = 1
+			for i, a := range c.acceptors {
+				c.hand(c.acceptors[(i+1)%3], a, recordOf(nthPart(n+2)))
+			}
+			if n%600 == 0 {
+				c.run(time.Second)
+			}
+		}
+		defer c.heal()
+		return c.serveVolume(data, 0)
+	})
+}
+
+// To refuse a late proposal would not be enough, since no other member is ever sent this one.
+func TestNoClosingCommitsALostPartOnceItsKeyHasBeenFree(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "core-270")
+	data := volume{}
+	c, part := acceptedAlone(data)
+	next := c.serveVolume(data, 0)
+	c.runAmong(time.Second, c.acceptors[1:])
+	wasFree := next.hasEveryKey()
+	c.runReaching(time.Minute, c.acceptors[1:])
+	if list, _ := c.acceptors[1].List(part.ID.Epoch); wasFree && list.Outcome(part.ID.Digest) == protocol.Committed {
+		t.Error("a lost part has committed after its key was free")
 	}
 }
 

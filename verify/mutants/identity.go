@@ -117,6 +117,15 @@ var identityBugs = []bug{
 	{"word-covers-a-later-loss", "An operator's word covers what a store loses afterwards.", []edit{
 		{protocol, "p.claim.word > 0 && !s.wordIsSpent &&", "p.claim.word > 0 &&"},
 	}},
+	{"floor-waits-for-a-cut-link", "A service that cannot reach one acceptor of an odd group raises no floor.", []edit{
+		{protocol, "given[len(given)-quorum.Majority(len(given))]", "given[0]"},
+	}},
+	{"closing-hides-a-commit", "A commit that one acceptor brings to a closing is listed by no other.", []edit{
+		{protocol, "any && oldest <= e.listedUpTo", "any && oldest == 0"},
+	}},
+	{"old-commits-push-out-new", "Commits that are passed on count as later than an acceptor's own.", []edit{
+		{protocol, "c.entries[n-1].position == c.Inherited", "false"},
+	}},
 	{"lost-part-votes-again", "A vote of prepared is repeated for a part that the store is known to have lost.", []edit{
 		{protocol, "} else if local.vote != nil && local.vote.Prepared {", "} else if false {"},
 	}},

@@ -25,7 +25,7 @@ type commitLists struct {
 	words   map[string]*word // only in memory
 
 	led         [protocol.MaxMembers]protocol.Position // each member's incarnation, and the last commit that we took from it
-	unknownUpTo uint64                                 // the last that came from an earlier incarnation, or from another group
+	unknownUpTo uint64                                 // the last that came from an earlier incarnation
 }
 
 func (bd *binder) commitsOf(service string) *identity.Commits {
@@ -41,6 +41,7 @@ func (bd *binder) commitsOf(service string) *identity.Commits {
 // no news, and an operator may have given it up since.
 func (bd *binder) noteAccepted(e *epoch, m protocol.Phase2a) {
 	if m.Votes.Outcome() == protocol.Committed && (m.Ballot.IsZero() || !e.HasAcceptedCommit(m.ID.Digest)) {
+		e.listedUpTo = bd.log.written
 		for _, name := range m.Votes.Services {
 			if m.Ballot.IsZero() || !bd.isGivenUp(name, m.ID.Epoch) {
 				bd.commitsOf(name).Add(m.ID, bd.log.written)
@@ -94,6 +95,11 @@ func (bd *binder) noteLeader(from protocol.Member) {
 
 func (bd *binder) applyCommits(record protocol.Request) {
 	bd.commitsOf(record.Service).Apply(record, bd.log.written)
+	for id := range identity.CommitsIn(record).All() {
+		if e := bd.underWay.ledger.epoch(id.Epoch); e != nil {
+			e.listedUpTo = bd.log.written
+		}
+	}
 }
 
 func (bd *binder) writeCommits(record protocol.Request) {
@@ -166,7 +172,7 @@ func (bd *binder) votesInHand(services []string) (parts []protocol.Part) {
 // remind asks one replica of each of a session's services to cover its commits, and lowers the floors that the session is
 // about to be sent, since a store that has a floor can no longer say that it lacks a part below it.
 func (bd *binder) remind(s *session, floors retention.Floors) {
-	first, asked := bd.log.written, false
+	first, asked, unknownUpTo := bd.log.written, false, bd.unknownUpTo
 	for _, name := range s.Services {
 		commits := bd.commitsOf(name)
 		oldest, any := commits.Oldest()
@@ -180,7 +186,7 @@ func (bd *binder) remind(s *session, floors retention.Floors) {
 			}
 			asked = true
 		}
-		first = min(first, oldest)
+		first, unknownUpTo = min(first, oldest), max(unknownUpTo, commits.Inherited)
 		for id := range commits.All() {
 			floors.Withhold(id.Epoch)
 		}
@@ -189,7 +195,7 @@ func (bd *binder) remind(s *session, floors retention.Floors) {
 		return
 	}
 	m := protocol.Cover{Position: bd.log.written}
-	for _, led := range append(bd.led[:], protocol.Position{Index: bd.unknownUpTo}) {
+	for _, led := range append(bd.led[:], protocol.Position{Index: unknownUpTo}) {
 		if led.Index >= first {
 			m.Leaders = append(m.Leaders, led.Incarnation)
 		}
@@ -197,8 +203,8 @@ func (bd *binder) remind(s *session, floors retention.Floors) {
 	bd.net.Send(s.peer, m)
 }
 
-// bequeath gives the whole record to a member of our successor, or to one of our own with a new disk. Neither counts nor
-// commits are passed on otherwise.
+// bequeath gives the whole record to a member of our successor, or to one of our own with a new disk. Counts are not passed on
+// otherwise, and commits only by [binder.passOn].
 func (bd *binder) bequeath(to *session) {
 	if to.bequeathed {
 		return
@@ -206,16 +212,63 @@ func (bd *binder) bequeath(to *session) {
 	to.bequeathed = true
 	bd.tellMarks(to, bd.allMarks())
 	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
-		for _, record := range bd.commits[name].Records(name) {
-			record.Tag = bd.bindings[name].Generation // which has no other place in the message
-			bd.net.Send(to.peer, record)
+		bd.tellCommits(to, name, bd.commits[name])
+	}
+}
+
+func (bd *binder) tellCommits(to *session, service string, commits *identity.Commits) {
+	for _, record := range commits.Records(service) {
+		record.Tag = bd.bindings[service].Generation // which has no other place in the message
+		bd.net.Send(to.peer, record)
+	}
+}
+
+// passOn gives the other members the commits of a closing epoch that no mark covers. The closing can choose a commit that
+// we alone have accepted, and its list does not say whose that is. A service that cannot reach us must still be shown it,
+// and be given no floor above it. A service that is at work and in reach has none, since its marks have long covered them.
+func (bd *binder) passOn(e *epoch) {
+	var names []string
+	for name, commits := range bd.commits {
+		if oldest, any := commits.Oldest(); any && oldest <= e.listedUpTo {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if _, bound := bd.bindings[name]; !bound {
+			continue
+		}
+		commits := bd.commits[name].Select(e.listedUpTo, func(id protocol.ID) bool { return id.Epoch == e.name })
+		for _, m := range bd.peers.members {
+			if m.session != nil {
+				bd.tellCommits(m.session, name, commits)
+			}
 		}
 	}
 }
 
 func (bd *binder) inherit(record protocol.Request) {
 	if record.Tag >= bd.bindings[record.Service].Generation {
-		bd.writeCommits(protocol.Request{Service: record.Service, Body: record.Body})
-		bd.unknownUpTo = bd.log.written
+		isNews := func(id protocol.ID) bool { return bd.notePassedOn(protocol.Part{ID: id, Service: record.Service}) }
+		for _, news := range identity.CommitsIn(record).Select(0, isNews).Records(record.Service) {
+			bd.writeCommits(news)
+			bd.commitsOf(record.Service).Inherited = bd.log.written
+		}
 	}
+}
+
+// notePassedOn reports whether a commit is news, as far as an open epoch shows. Otherwise each round of a closing would
+// multiply the lists.
+func (bd *binder) notePassedOn(part protocol.Part) bool {
+	e := bd.underWay.ledger.epoch(part.ID.Epoch)
+	switch {
+	case e == nil:
+		return true
+	case e.HasAcceptedCommit(part.ID.Digest) || e.passedOn[part]:
+		return false
+	case e.passedOn == nil:
+		e.passedOn = map[protocol.Part]bool{}
+	}
+	e.passedOn[part] = true
+	return true
 }

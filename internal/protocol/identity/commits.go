@@ -13,6 +13,8 @@ import (
 // A commit's position is the index of its record in the acceptor's log. The acceptor tells the service a position, and the
 // service then raises its mark. That comes later in the store's log than every part up to the position, so it covers them.
 type Commits struct {
+	Inherited uint64 // the position of the last that came on another acceptor's word, so that its proposer is not known
+
 	entries []commit
 	seconds []uint64 // the position at the end of each of the last few in which there were commits
 }
@@ -71,6 +73,9 @@ func (c *Commits) Excess() uint64 {
 	if n <= keptCommits || slices.Contains(c.seconds, c.entries[n-1].position) {
 		return 0
 	}
+	if c.entries[n-1].position == c.Inherited { // which may be older than any of ours, and so stands for none
+		return 0
+	}
 	if c.seconds = append(c.seconds, c.entries[n-1].position); len(c.seconds) <= keptSeconds {
 		return 0
 	}
@@ -95,7 +100,28 @@ func (c *Commits) Apply(record protocol.Request, index uint64) {
 	}
 }
 
-// Records returns them all, for another group.
+// CommitsIn returns those that a record adds, all at position 0.
+func CommitsIn(record protocol.Request) *Commits {
+	c := new(Commits)
+	c.Apply(record, 0)
+	return c
+}
+
+// Select returns those up to a position that are wanted.
+func (c *Commits) Select(position uint64, wanted func(protocol.ID) bool) *Commits {
+	some := new(Commits)
+	for _, e := range c.entries {
+		if e.position > position {
+			break
+		}
+		if wanted(e.id) {
+			some.entries = append(some.entries, e)
+		}
+	}
+	return some
+}
+
+// Records returns them all, for another acceptor.
 func (c *Commits) Records(service string) (records []protocol.Request) {
 	for some := range slices.Chunk(c.entries, commitsPerRecord) {
 		body := make([]byte, 0, len(some)*protocol.IDBytes)
