@@ -34,7 +34,7 @@ The rest follows from that sentence.
 | A paused coordinator proposes later, and then forgets. | The position comes with the incarnations that proposed. If one has never shown its votes, the list is checked before it is covered. | `TestALostCommitIsFoundThoughItIsSavedOnlyAfterTheStart` |
 | Another group is slow or away. | No key is called free until a majority of every group has answered, or while a part that the store lacks is undecided. | `TestNoKeyIsFreeUntilEveryGroupHasShownItsCommits` |
 | The group retires, or its disks are replaced in turn. | The record is handed to the successor, and to a new disk. | `TestALostCommitIsFoundThoughItsGroupHasRetired` and the next |
-| A floor passes the part, and the store can no longer say that it lacks it. This one was new. | An acceptor holds that floor back, and a process takes a floor only from a wide quorum. | `TestNoFloorPassesACommitThatNoMarkCovers` |
+| A floor passes the part, and the store can no longer say that it lacks it. This one was new. | An acceptor holds that floor back, and a process takes a floor only from a wide quorum, or [from a majority and all in reach](bugs/core-271-one-cut-link-stops-the-floors.md). | `TestNoFloorPassesACommitThatNoMarkCovers` |
 | The store does not count its failovers. | It is asked about every commit after the mark is raised, and takes no keys. A second mark shows that raising the first hid nothing. | `TestAStoreThatCouldLoseAKeyUnnoticedTakesNone`, `TestRaisingAMarkHidesNoLoss` |
 | The server is resumed from a snapshot, so no count rises. | Keys wait for a fresh check after any failed review. | `TestALostCommitIsFoundWhenAStoreAnswersAgain` |
 

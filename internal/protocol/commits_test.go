@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"encoding/binary"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -453,6 +454,18 @@ func TestACommitThatOnlyAClosingChoseIsShownByTheOtherMembers(t *testing.T) {
 				t.Errorf("whether the part is lost is %t, and so is whether a floor has passed it (after a restart: %t)", lost, restarts)
 			}
 		}
+	}
+}
+
+func TestACloserPassesOnTheCommitOfAMemberThatOnlyItReaches(t *testing.T) {
+	t.Parallel()
+	c, part := acceptedAlone(volume{})
+	for ; c.now < time.Minute; c.now += 50 * time.Millisecond {
+		c.acceptors[1].Tick(c.now)
+		c.settle(c.acceptors, c.acceptors[1:2])
+	}
+	if !slices.ContainsFunc(c.acceptors[2].log, func(m protocol.Message) bool { return reflect.DeepEqual(m, recordOf(part)) }) {
+		t.Error("the third member has not listed it")
 	}
 }
 

@@ -1,11 +1,26 @@
 # core-271. A service that cannot reach one acceptor of an odd group raises no floor
 
-**Open.** No answer is wrong.
+**Fixed.** No answer was wrong.
 
-**How it shows.** The acceptors reach each other, so epochs close. The service reaches two of three, and works, but never prunes or settles. By reading, it is refused once it keeps 65,536 lists past the retention.
+**How it showed.** The acceptors reached each other, so epochs closed. The service reached two of three, and worked, but never pruned or settled. By reading, it was refused once it kept 65,536 lists past the retention.
 
-**Cause.** A floor hides the loss of a part, so [a process takes one only from a wide quorum](../a-mark-covers-commits.md#the-rule). In an odd group that is every member.
+**Cause.** A floor hides the loss of a part, so [a process took one only from a wide quorum](../a-mark-covers-commits.md#the-rule). In an odd group that is every member.
 
-**Test.** `TestAServiceThatReachesOnlyAMajorityStillSettles` (`internal/protocol`) is expected to fail. Its control passes.
+**Why a majority was not enough.** A commit that its own ballot saves is listed by a majority. But a closing can choose one that a single member has accepted, and its list does not say whose that is, so nobody else held the floor back.
+By reading, an even group had that gap all along, since its wide quorum is a majority.
 
-**What would fix it.** The members could tell each other which floors they hold back for each service. That needs a new message. To take a floor from a plain majority would let a loss go unnoticed.
+**Fix.** A member that is asked to close an epoch first passes on that epoch's commits that no mark covers. Whoever is given one that it lacked passes them on again with the list, for the members that the first cannot reach.
+A process then takes a floor from a majority, if every member in its reach agrees. The message and the record are those by which a new disk inherits, and 28b0bb78 ignores both.
+A service that is at work has no such commit, so a closing only looks at each service's oldest position. That was not timed.
+
+Three things had to go with it.
+
+- A member skips what it has accepted itself, or has been given already. Otherwise a dead service's list would grow with every round of a closing. One that comes after the epoch has closed can still be listed twice, which is harmless.
+- Inherited commits made every service check its list. They now make only their own do so.
+- They can be older than the member's own, so they no longer count as the later seconds that let it drop one.
+
+**What is left.** What is passed on is not acknowledged. If it is lost with its session, or a floor overtakes it, a service that cannot reach that member misses the loss.
+That takes [core-270](core-270-a-lost-part-commits-late.md) first, and goes with it. In an odd group it is the price of this fix.
+
+**Tests.** In `internal/protocol`: `TestAServiceThatReachesOnlyAMajorityStillSettles`, `TestACommitThatOnlyAClosingChoseIsShownByTheOtherMembers` and the three after it, all in a group of three.
+The model is `TestNoMajorityGivesAFloorAboveACommitThatAClosingChose`, for three to six. Four bugs are planted.

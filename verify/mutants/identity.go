@@ -123,6 +123,9 @@ var identityBugs = []bug{
 	{"closing-hides-a-commit", "A commit that one acceptor brings to a closing is listed by no other.", []edit{
 		{protocol, "any && oldest <= e.listedUpTo", "any && oldest == 0"},
 	}},
+	{"closer-keeps-a-commit", "A closer does not pass on a commit that it was given.", []edit{
+		{protocol, "len(e.passedOn) > 0", "false"},
+	}},
 	{"old-commits-push-out-new", "Commits that are passed on count as later than an acceptor's own.", []edit{
 		{protocol, "c.entries[n-1].position == c.Inherited", "false"},
 	}},

@@ -25,3 +25,16 @@ func TestEachWeakenedRuleFails(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMajorityGivesAFloorAboveACommitThatAClosingChose(t *testing.T) {
+	for size := 3; size <= 6; size++ {
+		if err := (Floors{Size: size}).Check(); err != nil {
+			t.Errorf("of %d: %v", size, err)
+		}
+	}
+	for _, weakened := range []Floors{{Size: 3, KeepToItself: true}, {Size: 4, KeepToItself: true}, {Size: 5, NoForwarding: true}, {Size: 6, NoForwarding: true}} {
+		if weakened.Check() == nil {
+			t.Errorf("the model finds nothing wrong with %+v", weakened)
+		}
+	}
+}
