@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
@@ -489,14 +490,17 @@ func TestACommitThatEveryMemberHasIsNotListedAgainAtItsClosing(t *testing.T) {
 func TestOlderCommitsThatArePassedOnPushOutNoLaterOne(t *testing.T) {
 	withLoss(t, 1, func(c *contest, data volume, part protocol.Part) *contestant {
 		c.accept(part, c.acceptors...)
-		for n := range uint32(12_000) {
-			data[seriesOf(nthPart(n+2))] = 1
+		for second := range uint32(20) {
+			var older identity.Commits
+			for n := range uint32(600) {
+				other := nthPart(2 + 600*second + n)
+				data[seriesOf(other)] = 1
+				older.Add(other.ID, 0)
+			}
 			for i, a := range c.acceptors {
-				c.hand(c.acceptors[(i+1)%3], a, recordOf(nthPart(n+2)))
+				c.hand(c.acceptors[(i+1)%3], a, older.Records(part.Service)[0])
 			}
-			if n%600 == 0 {
-				c.run(time.Second)
-			}
+			c.run(time.Second)
 		}
 		defer c.heal()
 		return c.serveVolume(data, 0)
