@@ -20,7 +20,7 @@ Since [core-271](core-271-one-cut-link-stops-the-floors.md), such a commit is pa
 
 ## The rules that were compared
 
-The commit "model: compare the rules that could bar a lost part's late commit" has `verify/model/fences`, which the next takes out again. It goes through the histories of one transaction, one whole admission and one wide recovery,
+e60b8b4a has the model, which the next commit takes out again. It goes through the histories of one transaction, one whole admission and one wide recovery,
 in groups of three to six, with as many old disks as each allows. Those hide the same things together. A member is *fenced* once it has shown its list.
 
 | a recovery keeps a reported commit | 3 and 5 | 4 and 6 |
