@@ -12,7 +12,9 @@ A verdict is from reading, unless it gives a figure. New tests were not reviewed
 | `TestCoalescedMessagesShareAPacket…` | 3,900 packets, where it was 2,600. It takes 3,835. | The same. Wake-ups are bounded at 2,100. |
 | `TestWhatCoalescingDoesNotHold` | The first message after a pause now waits for the interval. | That is the new design, and the test demands it exactly. |
 | `TestAPartOfTwoStatementsCostsNoMoreThanItDid`, in PostgreSQL | A part with a tenant and two transactions may probe the catalog 7 times, where it was 2. | It is the price of closing a wrong answer. Every other limit is tighter. |
-| The two tests of `ErrContended` in `sqlstore` | Nothing bounds the retries of separate clients on a hot row. | The mechanism is gone. `TestCallersWhoWantTheSameRowsAllCommit` checks its successor, and what that misses is a known issue. |
+| The two tests of `ErrContended` in `sqlstore` | Nothing bounds the retries of separate clients on a hot row. | The mechanism is gone. `TestCallersWhoWantTheSameRowsAllCommit` checks its successor, and one of its four cases is only allowed to fail (sql-460). |
+| `TestAStoreKeepsItsNameUntilItIsReplacedOnPurpose` | The first store now commits once, so the test no longer covers one that only had the name. | It failed once on a starved machine. By reading, the store could be stopped before it had claimed, which is not proven. The assertions are the same. |
+| `TestNoPartReadsTheCatalog`, on MySQL | A vote may read three more tables of the performance schema. | They show a swallowed refusal, and do not grow with the schema. |
 | The harness of `internal/server` | It no longer forces a change of thread every 20 ms. | That switch is gone. The pipeline's own tests force the hand-over, and the harness has one, two and four shards. |
 | The audit's `second-thread` | Any overlap of two rounds now meets its condition, where it took a thread that was nine tenths busy. | The script and its load are unchanged. The `…sockets…` scenarios cover the new threads. |
 | The audit's rule that a store stops only for a loss | It also excuses a second stop that names a commit which the store had forgotten, and which was first told after the operator's word. | The rule already excused that commit once the store was told to apply it. A service now finds it sooner. |
@@ -33,16 +35,20 @@ A verdict is from reading, unless it gives a figure. New tests were not reviewed
 - **Refusals of a size or a server that is now supported** each have another input that must be refused.
 - **Tighter:** the costs of a part in MariaDB and through the agent, `TestANewcomerHasNoNeedOfACommitThatAnOperatorHasGivenUp`, forcing, and the upgrade.
 - **`TestALookupForAServiceThatDoesNotExist…`.** Its control demanded a needless wait. A new test demands the answer there.
+- **`TestMessagesAreCoalescedOnlyWhenThatCanHelp`** has the figures of the new constants, and the same tolerance.
+- **`TestRaisingAMarkHidesNoLoss`** still slips at every call of a look, and demands more. The test of a MySQL crash has two more formats.
 - **On MySQL only,** some tests are skipped, or allow a conflict and a retry. MariaDB keeps every assertion.
 - **The simulator's rules** take sizes from each group, and are the same for odd ones. One rule is new. A lagging standby takes the place of some restores, so old seeds play differently.
   The model of marks has the new covering step, and the same invariants.
 - **The lab's checks** are unchanged. Its modelled disk still takes at least `sync_time`.
 - **The audit's other excuses** need an even group, one hot row, joined reservations, or bookings on a store that goes back. Only new scenarios have those.
 - **Planted bugs.** Four went with the code that they changed. The others were moved with theirs. All apply and compile.
+  Two new ones had tests that the command did not run, and now it does.
 
 ## Known issues that were called limits
 
 A limit needs an argument that no design could do better, or that the plain database does the same unseen. Whatever can be fixed is not one.
+Those of a store's identity were [checked separately](search-of-marks-sizes-and-shards.md).
 
 | issue | verdict |
 | --- | --- |
@@ -56,6 +62,7 @@ A limit needs an argument that no design could do better, or that the plain data
 | core-14, core-123, record-8, core-20, core-83, guard-5 | They hold. Each has two histories that look the same, and need different answers. The simulator still excuses neither core-20 nor core-123, so a fresh seed can fail. |
 | A loss is dated against an id's series | It holds. A client that has not heard of the loss makes the same id before and after it. |
 | Another request's context inside `Run` | It holds. The driver sees the same as for that request's own statement. |
+| An XA format of over 32 bits in MySQL | It holds. Plain XA loses as much, and the other transaction can come and go after the vote. |
 | A routine that is made, run and dropped | **Partly a bug,** which is fixed. |
 
 ### A limit that was partly a bug
