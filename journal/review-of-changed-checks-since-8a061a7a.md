@@ -43,7 +43,7 @@ A verdict is from reading, unless it gives a figure. New tests were not reviewed
 - **The lab's checks** are unchanged. Its modelled disk still takes at least `sync_time`.
 - **The audit's other excuses** need an even group, one hot row, joined reservations, or bookings on a store that goes back. Only new scenarios have those.
 - **Planted bugs.** Four went with the code that they changed. The others were moved with theirs. All apply and compile.
-  Two new ones had tests that the command did not run, and now it does.
+  Six new ones had tests that the command did not run, and now it does.
 
 ## Known issues that were called limits
 
