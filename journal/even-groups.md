@@ -112,9 +112,24 @@ In `zone-stays-away` the zone is gone for ten minutes, here with about 470 commi
 It caught up in 4.3 s with a retention of one minute, and in 14.1 s with one of an hour at about 35 commits a second. Once the zone's services had had a second to start, no booking failed.
 As a control, three acceptors froze 207 locks in `zone-dies` at 1,000 a second.
 
+### At 30,000 a second
+
+Each row is one run of `6f59c382` on a virtual machine of 32 cores that ran nothing else. The outages of under 60 s are the same scenarios, shortened. No run had a violation.
+
+| scenario | acceptors | locks | away, s | frozen locks | longest healthy lock, s | caught up after, s | failed in the first second back | failed later |
+| --- | --: | --- | --: | --: | --: | --: | --: | --: |
+| `zone-dies` | 6 | escrow | 60 | 0 | 0.46 | 8.0 | 12,855 | 0 |
+| `zone-dies` | 6 | exclusive | 60 | 0 | 1.06 | 7.3 | 16,691 | about 13,000 a second |
+| `zone-cut-off` | 6 | escrow | 30 | 0 | 0.43 | 2.6 | 928 | 0 |
+| `zone-paused` | 6 | escrow | 30 | 0 | 0.43 | 3.1 | 1,211 | 0 |
+| `zone-dies` | 3 | escrow | 15 | 1,626 | 15.55 | 4.1 | 7,408 | 0 |
+
+Most bookings need a service in the lost zone, so about 3,500 a second committed while it was away. Exclusive locks cannot hold this rate on these skewed keys: about 15,000 bookings a second failed before the fault too.
+So that row cannot show whether the zone's return fails any. With escrow and a dead zone, an acceptor's memory peaked at 408 MB and then stayed near 300.
+
 ## What is left
 
-1. The lab's runs above are far below 30,000 a second, and its databases have no zone: a service's replica fails over, and its server does not.
+1. `zone-stays-away`, `zone-fails-over`, and a cut or a pause with exclusive locks have run only far below 30,000 a second. The lab's databases have no zone: a service's replica fails over, and its server does not.
 2. The simulator does not time a majority that includes a silently old disk; only a story does.
 3. A series that only one disk ever knew of can come back on that disk after half the seats have had new ones. It would show as lost epochs, though no transaction was in it. No seed has shown that.
 4. **A series can name a dead disk for a healthy member.** Seed 10000100140 shows it at `0b6a16fc`. An opener on an old disk opened a series while a member was out of reach, and named the disk that this member had lost twelve seconds before.

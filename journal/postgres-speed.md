@@ -7,6 +7,7 @@ After [the real session](real-session.md) we measured 0.29, 0.08 and 0.04, so co
 **Steps and joined calls now take half the CPU. `Commit` gained nothing that we could measure, and on our cores every aim is still missed.**
 
 We ended at 0.30, 0.16 and 0.06, and an earlier run had 0.23, 0.19 and 0.05. All timings here are single runs on four cores of a machine whose load was 40 to 80, where the same trial varied by a third. Counts are exact.
+[Later runs](versus-runs.md) are on eight cores and on 32.
 
 ## What each change gained
 
