@@ -44,6 +44,7 @@ A verdict is from reading, unless it gives a figure. New tests were not reviewed
 - **The audit's other excuses** need an even group, one hot row, joined reservations, or bookings on a store that goes back. Only new scenarios have those.
 - **Planted bugs.** Four went with the code that they changed. The others were moved with theirs. All apply and compile.
   Six new ones had tests that the command did not run, and now it does.
+  Once closings passed commits on, its test no longer caught `one-acceptor-gives-floors`. `TestNoFloorPassesWhatAnAcceptorInReachHoldsBack` does.
 
 ## Known issues that were called limits
 

@@ -227,6 +227,23 @@ func TestNoFloorPassesACommitThatNoMarkCovers(t *testing.T) {
 	}
 }
 
+func TestNoFloorPassesWhatAnAcceptorInReachHoldsBack(t *testing.T) {
+	t.Parallel()
+	c := newContest(1, 1)
+	n := c.serveVolume(volume{}, 0)
+	p := n.Machine.(*participant.Participant)
+	c.heal()
+	floor := protocol.Epoch{Series: 1, Number: 9}
+	for i, a := range c.acceptors {
+		c.hand(a, n, protocol.Floors{Below: []protocol.Epoch{floor}})
+		p.Reviewed(c.now, nil, true)
+		c.pass(10 * time.Second)
+		if passed := n.marker.floors.Of(floor.Series) > 0; passed != (i == 2) {
+			t.Errorf("%d of three acceptors have given the floor, and whether it is raised is %t", i+1, passed)
+		}
+	}
+}
+
 func (c *contest) incarnations() (all []protocol.Incarnation) {
 	for _, a := range c.acceptors {
 		for _, record := range slices.Backward(a.log) {
