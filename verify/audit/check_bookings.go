@@ -223,8 +223,8 @@ func (c *checker) checkApplied(tx *transaction, service string, by time.Duration
 	var lock event
 	freed := forever
 	for _, e := range tx.events {
-		if e.At > by && c.lostBetween(service, freed, e.At) {
-			break // a copy from before it was applied holds it again
+		if e.At > by && (c.lostBetween(service, freed, e.At) || c.lostBetween(service, by, e.At)) {
+			break // a copy from before the call returned holds it again
 		} else if e.Node == service && (e.Kind == locked || e.Kind == restored) {
 			lock, freed = e, forever
 		} else if e.Node == service && e.Kind == released {
