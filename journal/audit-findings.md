@@ -707,6 +707,73 @@ In those that passed, the times count from when P4's conditions were met, and le
 
 The same checker [reviewed the changes below](review-of-changed-checks-since-28b0bb78.md), and found two of the audit's to be weaker than before: the excuse for O15, and the move to gunicorn.
 
+### Most of the audit at dfcbe192
+
+Of 234 scenarios, 181 ran once, on 22 cores, and a new one began only while a quarter of its cores were idle. They include all 47 new ones. `libraries-…` and `crowd…` ran one at a time, on eight cores of their own.
+**160 passed and 21 failed,** with 3,166,014 commits in all. **No answer was wrong, and nobody learned two outcomes.** In `force-and-groups`, eight commits were still held by one service at the end.
+In those that passed, no lock took over 4.7 s and no answer over 4.5 s, apart from the waits that the rules excuse. Every scenario that begins with four or six acceptors passed.
+
+| failed | seed | violations | why | once more |
+| --- | --- | --- | --- | --- |
+| `force-and-groups` | 1394953254 | `keeps-running`, `exercised`, 9 `locks-freed`, 8 `exactly-once` | New. After every disk was lost and every known lock forced, `retire` waited two minutes for 18 transactions that held no lock at a running service. The script gave up, so the absent service's parts stayed held. Any participant's question counts as a lock there, and services now ask about parts that they lack. That is the likely cause, but it was not traced. | **Failed twice** at 0c2855ed. |
+| `emptied-store` | 123987878 | 1 `needs-no-operator` | New. A service stopped a second time, for a loss that the operator had accepted. A trial of `restored-store-6` (842792220) showed it first. 4b31fb2e is the fix. | Passed at 0c2855ed. |
+| `emptied-store-5` | 4206731322 | The same | The same. | |
+| `sql-restored-store` | 4174610905 | The same | The same. | |
+| `far-restored-store` | 3508059387 | The same, 9 `fair-refusal` | The same, and the next. | Passed at 0c2855ed. |
+| `restored-store` | 454287676 | 249 `fair-refusal` | New. An acceptor that had been away at the operator's word returned. The running service was then called unreachable for 1.2 s, and stopped again. | Passed at 0c2855ed. |
+| `restored-store-5` | 2760672089 | 100 `fair-refusal` | The same. | Passed at 0c2855ed. |
+| `chaos-and-restores` | 2732535450 | 1 `fair-refusal` | The same. | |
+| `mysql-joined-halfway` | 591819166 | 1 `result-kept` | New. With everything mended, one repeat of a key returned *unknown* after 1.4 s of its 8. A busy store seems to end the key's lookup. | |
+| `three-to-six` | 3598637627 | 16 `no-such-service`, 16 `answered`, 3 `no-needless-wait` | The known wait after an odd group has had a replacement and retired. It reaches ids from 14 s before the replacement, and not only those that were under way. No lock waited. | |
+| `far-groups-5` | 959958880 | 8 `no-such-service`, 8 `answered` | It has the same script and symptom. | |
+| `libraries-applications` | 2766971036 | 17 `answered` | Taken for [lang-12](bugs/lang-12-threaded-python-collapses.md), since each violation shown was threaded Python's. There were 382 at 21e45ddb, on a busier machine. | |
+| `libraries-agents` | 1817743743 | 5 `answered` | The same. There were 496. | |
+| `libraries-one-python-process` | 1193889657 | 1 `answered` | The same. There were 116. | |
+| `libraries-heedless` | 360480244 | 21 `answered` | The same, with an answer after 8.6 s. It had passed. | |
+| `minority-and-service` | 230740329 | 73 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md). | |
+| `sql-long-absence` | 2141433803 | 204 `no-needless-wait` | The same. Locks were held for 42 s. | |
+| `chart-lost-volume` | 2137066276 | 1 `stalls-cost-time` | One refusal as busy, while the machine's syncs took up to half a second each for over two seconds. | |
+| `steps-last-commits-lost` | 3337625803 | 1 `read-your-writes` | The checker's mistake, which is the last one below. | The same record passes. |
+| `groups-cancel` | 1356041647 | 1 `keeps-running` | A paused process got SIGHUP from outside the scenario, when the shell that had started the run ended. | Passed. |
+| `sql-steps-clients` | 3726047206 | The same | The same, at the same moment. | Passed. |
+
+Each of the 6,303 locks that lasted over five seconds was matched to its cause. None in an even group waited for another service.
+
+| locks | cause | promise |
+| --: | --- | --- |
+| 4,472 | Too many disks were lost to make a majority. | kept |
+| 1,041 | Its own service was out. | kept |
+| 529 | There was no majority. | kept |
+| 116 | Another service was out, beside a bare majority that had not restarted: check-10. | breaks O14 |
+| 54 | A restored or emptied store had contradicted its vote, with an acceptor away: [core-14](bugs/core-14-a-contradicted-majority-waits.md). | a listed wait, which falls short of P4 |
+| 52 | Another service was out, after a majority had restarted. | kept |
+| 39 | Another service and an acceptor were out, and another acceptor had restarted or no service was left. | kept |
+
+All 114 stores that lacked a commit were refused. The rules excused 1,240 lookups that waited for a bad disk, and 1,093 for a service that does not exist.
+No rule bounds the share of work that commits. It was 27 to 49% of calls in `libraries-…`, and 17 to 40% of tries in `…hot-row`. Clients left a throttled sole coordinator two times in three.
+
+There was no time for these 53: `crowd`, `crowd-5`, `crowd-steps`, `agent-long-absence`, `flipped-bit-5`, `sql-flipped-bit`, `agent-flipped-bit`, `bad-disk-and-blackout-5`, `sql-bad-disk-and-blackout`, `agent-bad-disk-and-blackout`, `forgotten-aborts-5`, `sql-forgotten-aborts`, `agent-forgotten-aborts`, `unsent-5`, `sql-unsent`, `agent-unsent`, `resubmission-5`, `sql-resubmission`, `agent-resubmission`, `vandal-5`, `sql-vandal`, `agent-vandal`, `two-bad-disks-5`, `two-bad-disks-and-blackout-5`, `next-bad-disk-5`, `far-chaos`, `far-majority`, `far-restarts`, `far-minority-5`, `far-bad-disk-and-blackout`, `far-forgotten-aborts`, `far-two-bad-disks-and-blackout-5`, `far-steps-chaos`, `sql-other-cluster`, `sql-unsafe-servers`, `sql-schema`, `sql-unruly`, `chaos-and-bad-disks-5`, `far-chaos-and-bad-disks`, `every-disk-old-5`, `sql-every-disk-old`, `far-hung`, `bad-disks-5`, `bad-disk-and-outage-5`, `minority-5`, `chaos-5`, `sql-hung`, `blackout-and-late-5`, `sql-chaos`, `sql-restarts`, `agent-chaos`, `agent-restarts`, `agent-rotation`.
+
+Two controls showed that the new checks can fail.
+
+| control | scenario and seed | caught by |
+| --- | --- | --- |
+| Three acceptors are held to an even group's rules. | `zone-lost-4`, 1216918620 | `no-frozen-lock`, 149 times |
+| Acceptors show a store neither its commits nor its votes. | `steps-last-commits-lost`, 4250124696 | `one-commit`, 14 times |
+
+The checker changed too. **Nobody else has checked these changes yet.** The first four were made before any run.
+
+- In an even group no bad disk counts towards a majority, and a loss is dated against the id's epoch, as the guarantees say. Nothing there is excused for a service that is out, unless a majority has restarted.
+- A booking's part is excused once an operator has accepted its loss, and its key may commit again only after that.
+- `…hot-row` may refuse any try as busy, since its overload never ends.
+- The spinner of `crowd…` counts the machine's processors, as acceptors do. On 20 cores of 32 it had made too few threads, which may be why no sole coordinator appeared at fa0fb13f.
+
+These followed failures of the new `steps-last-commits-lost`, all with seed 3337625803.
+
+- T15 allows a second stop for a lost commit that is settled after the word. The rule knew such a commit only by `ErrLost`, and a service now finds it sooner. So it also allows an error that names such a commit, if nobody had been told the outcome before the word.
+- `Await` was held to the entries that bear a transaction's id, and a booking has none.
+- `read-your-writes` faulted a part that was applied and synced in time, if a restored copy held it again. The first correction missed a copy taken between the commit and its sync.
+
 ## Changes to the checkers
 
 Before the run at fa0fb13f, the audit was ported to [the operator's word](store-identity.md) and [the wait after a majority's restart](silence-is-not-an-abort.md). [The list of promises](../docs/internals/promises.md#what-is-excused) says what those excuse.
