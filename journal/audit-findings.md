@@ -761,7 +761,7 @@ Two controls showed that the new checks can fail.
 | Three acceptors are held to an even group's rules. | `zone-lost-4`, 1216918620 | `no-frozen-lock`, 149 times |
 | Acceptors show a store neither its commits nor its votes. | `steps-last-commits-lost`, 4250124696 | `one-commit`, 14 times |
 
-The checker changed too. **Nobody else has checked these changes yet.** The first four were made before any run.
+The checker changed too. The next section reviews the changes. The first four were made before any run.
 
 - In an even group no bad disk counts towards a majority, and a loss is dated against the id's epoch, as the guarantees say. Nothing there is excused for a service that is out, unless a majority has restarted.
 - A booking's part is excused once an operator has accepted its loss, and its key may commit again only after that.
@@ -773,6 +773,51 @@ These followed failures of the new `steps-last-commits-lost`, all with seed 3337
 - T15 allows a second stop for a lost commit that is settled after the word. The rule knew such a commit only by `ErrLost`, and a service now finds it sooner. So it also allows an error that names such a commit, if nobody had been told the outcome before the word.
 - `Await` was held to the entries that bear a transaction's id, and a booking has none.
 - `read-your-writes` faulted a part that was applied and synced in time, if a restored copy held it again. The first correction missed a copy taken between the commit and its sync.
+
+### A review of the checker's changes since 8a061a7a
+
+A reader who wrote neither the system nor the checker read every change to `verify/audit` up to d5be34d4. No limit, timing or seed of an earlier scenario changed, and the scripts do the same for three and five acceptors.
+The spinner makes more load when it is confined to some cores, and the same otherwise. 850d15eb only renames a field in an earlier test.
+
+These three followed failures. Only the first has a test on a doctored record.
+
+| change | verdict | why |
+| --- | --- | --- |
+| A second stop may name a lost commit. | Looser, and justified. | T15 and the guide to restoring already allowed it. The record cannot show when a commit was saved, so one that was saved before the word and told to nobody passes too. The rule still caught the four needless stops above. |
+| `Await` of a booking | **Looser than the documents.** | The old rule faulted every right answer. The new one skips any part that the store may have lost, so it would pass an `Await` that confirmed a lost one. The guide says that such a call fails. Transactions that are not bookings are still held to that. |
+| `read-your-writes` stops at a restore. | As strict. | The part must still have been applied and synced before the call returned. Only events after both the call and the loss are left out. |
+
+The rest apply only to new scenarios.
+
+| change | verdict | why |
+| --- | --- | --- |
+| A lost key may commit again after the word. | Looser, and justified. | The guarantees already said so. |
+| A booking's part is excused after the word. | **Looser than the documents.** | Once the key's store may have lost it, `excusedByLoss` skips every check of a later call, even of an error for a try that committed. `keptRuns` also leaves out that service's part of the second commit, which was not lost. S9 claims more than is checked. |
+| A joined booking may be declined by the reservation store. | Looser, and justified. | Its handler now takes slots, which sell out. As for other orders of slots, the reason is not checked. The list above omits this change. |
+| In an even group, no bad disk counts, and a loss is dated against the epoch. | Looser, as the guarantees are. | Both statements are newer than 8a061a7a. The earlier date also reaches the excuse for a majority's restart, though the guarantees give it only for disks. |
+| In an even group, no service is waited for. | Stricter. | |
+| `…hot-row` may refuse as busy. | Looser, and justified. | P3 allows it under overload. Nothing checks that there is one, or bounds the share refused. |
+
+The two rules in bold are still to be tightened.
+
+### The repeat after the last fixes, at 4e0254f1
+
+27 scenarios ran once each, on 26 cores. They are those that the fixes touch, and most of those that had failed, with the same seeds.
+**23 passed and 4 failed, with 542,590 commits in all. No answer was wrong, and nobody learned two outcomes.**
+All ten that had failed for a restored or emptied store, a busy store or the checker's mistake now pass, counting the trial of `restored-store-6`.
+
+| failed | seed | violations | why |
+| --- | --- | --- | --- |
+| `force-and-groups` | 1394953254 | `keeps-running`, `exercised`, 7 `locks-freed`, 6 `exactly-once` | As before, `retire` did not end. The absent service still held seven parts, of which six had committed. |
+| `three-to-six` | 3598637627 | 8 `no-such-service`, 8 `answered` | It is the known wait after a replacement and a retirement. |
+| `far-groups-5` | 959958880 | 7 `no-such-service`, 7 `answered` | The same. |
+| `sql-steps-lagging-standby` | 862990900 | 19 `stalls-cost-time` | New. A failover took 0.62 s, which the rule counts as a stall. The service found a lost commit 0.06 s later and rightly stopped, but its process took 1.06 s more to end, for a reason that was not traced. The rule sees no outage until then, so it faults the refusals. It seems to be the rule that is wrong. Nothing was changed or run again. |
+
+`libraries-heedless` ran last, alone on eight cores, and passed. That does not show that lang-12 is fixed.
+The other three `libraries-…` that had failed did not run. Nor did check-10's two, `chart-lost-volume`, or the two that had got SIGHUP.
+
+A separate script checked most of what the two loose rules skip, in the records of `steps-last-commits-lost` and `steps-last-commits-lost-6`. It covered 249 bookings with a part that may have been lost, their 871 calls, and 29 calls of `Await` for such parts.
+No lost part was confirmed, no other part was missing or doubled, no call got an id that had not committed, and no try that committed was called aborted or refused.
 
 ## Changes to the checkers
 
