@@ -31,3 +31,9 @@ Nor can the store refuse, since such a transaction can begin and end after the v
 - Joined work's isolation level does not reach the next part on its connection. A migration by the event scheduler is seen.
 - Six character sets and collations, GTIDs, compression, `sql_require_primary_key`, `max_execution_time` and server-side prepared statements.
 - Twelve callers that take two hot rows in opposite orders at two services, with a semi-synchronous standby: every call committed, and the sums were right, on both servers.
+
+## An abort that maintenance overtook
+
+`TestAPartIsRecoveredWhileMaintenanceWaitsForIt` failed in one of two full runs, when `Abort` returned a lock time-out. By reading, the rollback had freed the waiting `OPTIMIZE`, which took its table between
+`readHeldRows`'s check and its read. We did not reproduce that. A store may fail an `Abort`, which is then called again, so the test demanded more than the contract. It now repeats the call, and must succeed within P4's five seconds,
+which did not bound the abort before. Going on to the next table would not have helped, since a failed read retires its connection.

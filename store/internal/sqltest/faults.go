@@ -104,7 +104,12 @@ func (d *Dialect) APartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), p4)
 		defer stop()
 		Check(t, raises(ctx, successor))
-		Check(t, aborts(t.Context(), successor))
+		// The rollback lets the maintenance take its table, which can fail the rest of that call. It is then made again.
+		for err := aborts(ctx, successor); err != nil; err = aborts(ctx, successor) {
+			if ctx.Err() != nil {
+				t.Fatal(err)
+			}
+		}
 	})
 }
 
