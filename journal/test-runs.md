@@ -196,3 +196,10 @@ That is 4,600 of the 20,000 that the new rules should have. Neither failure chan
 - **3000500402.** A hostile service has been revoked, one acceptor has a bad disk, and two of five are away. One acceptor repeats an inquiry at ballot 5, though the others have promised ballot 8, and the part stays held.
   It looked like core-14, and was not: the store had no name, and so answered nothing. The thief had taken some acceptors to generation 1,063 and left others at 4. Offers are not passed on, and a step is at most 1,024, so the operator's word suited no majority.
   An offer now ends the generations that are 512 or more before it, at every acceptor (`TestOneWordSuitsAcceptorsWhoseOffersAreFarApart`). To offer the nearest generation within the step was rejected, since a mistyped word would then be spent at every start.
+
+## A commit after a Prepare that failed, at 54dc6a00
+
+`TestAReplacedMachineThatCameBackChangesNoOutcome` failed in one of two full runs, while other tests loaded the machine too. Its store holds the part, returns an error from `Prepare`, and cannot abort. The test expects an abort, and the client was told *committed*.
+
+By reading, a held part cannot be vetoed, so its "no" takes a higher ballot. If that ballot has to ask the services, the store reports the part as held, which counts as a vote of prepared. The outcome would then be whole, but
+`Store.Prepare` says that any error votes no. This was not reproduced or traced, and the test stopped before it looked at the store. The test is unchanged.
