@@ -3,7 +3,6 @@ package keelwrighttest_test
 import (
 	"context"
 	"errors"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,7 +18,7 @@ func TestACopyOfAStoreIsServedOnlyOnAnOperatorsWord(t *testing.T) {
 	cluster, dir, copyDir := keelwrighttest.New(t), t.TempDir(), t.TempDir()
 	original, profile := openVesselIn(t, dir), cluster.ServiceProfile("vessel")
 	stop := cluster.Serve(original, "vessel")
-	if err := os.CopyFS(copyDir, os.DirFS(dir)); err != nil {
+	if err := snapshot(copyDir, dir); err != nil {
 		t.Fatal(err)
 	}
 	twin := openVesselIn(t, copyDir)
