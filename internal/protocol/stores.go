@@ -108,6 +108,13 @@ type (
 		Leaders  []Incarnation // the acceptors that proposed them, with 0 for any that is not known
 	}
 
+	// Show asks an acceptor to list a part that the participant's store holds, before any vote for it is sent.
+	// It goes only to one whose [Board] has Lists.
+	Show struct{ Part }
+
+	// Shown answers a Show, once the part is listed on disk or its outcome is known.
+	Shown struct{ Part }
+
 	// Marks is a record of the log, and is how acceptors pass marks on.
 	Marks struct{ All []StoreMark }
 )
@@ -119,4 +126,6 @@ func (Post) message()     {}
 func (Board) message()    {}
 func (Commits) message()  {}
 func (Cover) message()    {}
+func (Show) message()     {}
+func (Shown) message()    {}
 func (Marks) message()    {}
