@@ -40,9 +40,7 @@ func Open(disk vfs.FS, dir string, opts *pebble.Options, describe func(error) er
 	opts.MemTableStopWritesThreshold, opts.L0StopWritesThreshold = math.MaxInt16, math.MaxInt16
 	// Most of our bytes are digests, which do not compress.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// The usual scheduler wakes ten times a second, to see whether it may run more compactions at
-	// once. The answer here is always one, and the end of each starts the next.
-	opts.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	opts.Experimental.CompactionScheduler = new(scheduler)
 	opts.EventListener = cmp.Or(opts.EventListener, new(pebble.EventListener))
 	opts.EventListener.BackgroundError = func(err error) { db.fail(err) }
 	opts.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { db.fail(info.Details) }

@@ -61,7 +61,7 @@ func TestAFailedOpenLeavesNoCompactionBehind(t *testing.T) {
 			}
 			return nil
 		})))
-		scheduler := &watchedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+		scheduler := &watchedScheduler{CompactionScheduler: new(scheduler)}
 		opts := &pebble.Options{FS: fs, Logger: silent{}, DisableWAL: true}
 		opts.Experimental.CompactionScheduler = scheduler
 		db, err := pebble.Open("db", opts)
