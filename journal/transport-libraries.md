@@ -2,7 +2,8 @@
 
 The commit path needs unordered messages, recovery from loss in about a millisecond, and a core that a simulator can
 drive. We first wrote our own transport after only reading the source of kcp-go and pion/dtls, and never compared the codec with anything.
-[`verify/libraries`](../verify/libraries/doc.go) now measures both. The figures are from its code at 1011749, which has every contender.
+The module `verify/libraries` then measured both. The figures are from its code at 1011749, which has every contender.
+It was deleted once both questions were settled. To repeat them, check out b1bb3c70, and see its `doc.go`.
 
 ## The decision
 
@@ -19,7 +20,7 @@ Each also runs its own goroutines and reads the clock, so the simulator could no
 **The codec is no faster than a library.** Plain protobuf takes about twice the time, with three to eleven times the allocations. But vtprotobuf, which generates code,
 is faster than ours on all four messages. It sends 4 to 12% more bytes, or 47% more for a batch of votes, and makes more allocations for the two messages that hold lists.
 
-So speed does not justify writing the codec by hand. It has not been replaced, for these reasons.
+So speed does not justify writing the codec by hand. **It stays all the same,** for these reasons.
 
 - The same encoding is in the log and the archive. A change would need a migration and a build that speaks both, or it would end [rolling upgrades](../docs/guides/releasing.md#upgrading).
 - `DecodeAtMost` stops an untrusted envelope at a number of items. Protobuf has no such limit, so it would need a pass of our own first.

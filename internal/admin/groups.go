@@ -20,7 +20,7 @@ const (
 // Groups is a [protocol.Layout] as the API writes it.
 type Groups []Group
 
-// A Group is one group of acceptors.
+// A Group is one group of acceptors. Its keys pass between commands and acceptors of different releases, so none can be renamed.
 type Group struct {
 	ID        protocol.GroupID `json:"id"`
 	Token     uint64           `json:"token,string"`
