@@ -30,6 +30,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [search-of-marks-sizes-and-shards](search-of-marks-sizes-and-shards.md): A search of that design, of even groups and of the faster paths, and a check of the claimed limits.
 - [silence-is-not-an-abort](silence-is-not-an-abort.md): After a majority has restarted, a transaction's services are heard before it is aborted.
 - [a-replaced-machine-is-a-bad-disk](a-replaced-machine-is-a-bad-disk.md): Why an odd group can do no better.
+- [a-held-part-is-a-vote](a-held-part-is-a-vote.md): Why a part that is held may commit although `Prepare` returned an error.
 - [even-groups](even-groups.md): A majority of an even group decides without any service.
 - [durable-events](durable-events.md): The outbox publishes only where an acknowledgement is durable.
 - [upgrades](upgrades.md): A running cluster and older stores are upgraded with nothing lost.

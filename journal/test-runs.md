@@ -202,4 +202,4 @@ That is 4,600 of the 20,000 that the new rules should have. Neither failure chan
 `TestAReplacedMachineThatCameBackChangesNoOutcome` failed in one of two full runs, while other tests loaded the machine too. Its store holds the part, returns an error from `Prepare`, and cannot abort. The test expects an abort, and the client was told *committed*.
 
 By reading, a held part cannot be vetoed, so its "no" takes a higher ballot. If that ballot has to ask the services, the store reports the part as held, which counts as a vote of prepared. The outcome would then be whole, but
-`Store.Prepare` says that any error votes no. This was not reproduced or traced, and the test stopped before it looked at the store. The test is unchanged.
+`Store.Prepare` says that any error votes no. This was not reproduced or traced, and the test stopped before it looked at the store. It has since been [traced](a-held-part-is-a-vote.md).
