@@ -1,20 +1,25 @@
 # sql-470. An abort undoes a claim or a take that the application has replaced in the same table
 
-**Partly open.** The cases that were seen are fixed.
+**Fixed.**
 
 **How it showed.** While a `Claim` was held, its table was truncated and the key inserted again. The abort deleted the new row.
 While a `Take` of 3 was held, `ALTER free TYPE int USING 10` reset the counter, and the abort made it 13.
 
 **Cause.** An abort found its row by the table's OID and the key, and neither had changed.
 
-**Fix.** A claim locks its key, and its table gets the guard that `Rows` have. So neither the application nor another claim can take the key, even if the row has gone.
-A take's origin also has its column's number and version, and the table's file. An abort stops if the number has changed, or both of the others.
+**Fix.** While a part has claimed a row or taken from it, a guard lets nobody else delete it, truncate it or change its key. That covers other parts' statements and triggers, and a writer who has set `keelwright.adjusting`.
+The guard compares keys with those in the log, so it needs no hash, and covers the parts of `28b0bb78`. Nothing is reserved in a table that lacks the guard.
+No trigger runs for a `DROP`, an `ALTER` that rewrites a column, or a write to a detached partition. So each use has an origin which those change, and an abort that finds another origin changes nothing.
 
-**Rejected.** A row's `xmin` changes with any harmless update, and a table's file with `VACUUM FULL`, so either alone would keep innocent parts held. To refuse every `DELETE`, as for a counter, would stop programs that free what was claimed long ago.
+| option | verdict |
+| --- | --- |
+| Lock the key's hash, and guard inserts | Our first fix. It missed writes inside a batch, keys with no hash and the earlier release's claims. It also let a claim commit with no row, and cost each claim a lock. |
+| Save the row's `xmin`, or the table's file alone | A harmless update changes the first, and `VACUUM FULL` the second, so innocent parts would stay held. |
+| Refuse every `DELETE` | It would stop programs that free what was claimed long ago. |
+| A foreign key to the held row | It costs a row for each use, `TRUNCATE CASCADE` passes it, and the earlier release would not write it. |
 
-**Cost.** Each claim writes a lock, and the application's own writes to the table run a trigger. Neither was timed here; [sql-52](sql-52-the-application-blocks-an-outcome.md) has figures for the same guard.
-A harmless change from `int` to `bigint` looks like any other rewrite, so a take that is held across it and aborts waits for an operator.
+**Cost.** Each row that the application deletes is compared with all the held parts. A harmless change from `int` to `bigint` looks like any other rewrite, so a part that is held across it and aborts waits for an operator.
 
-**What is left.** Once the application has deleted a held row, a `Custom` or a trigger inside a batch can take its key. So can anybody if the key's type has no hash, or an earlier release made the claim.
+**During an upgrade.** The batches of `28b0bb78` pass the guard, since nothing tells their abort's `DELETE` from another. Its parts have no origin, so they do not notice a change of schema.
 
-**Tests.** `TestNobodyGetsTheKeyOfAHeldClaimWhoseRowHasGone` and `TestAnAbortAddsNothingToAColumnThatWasRewritten` (`store/postgres/reserve`).
+**Tests.** `pin_test.go` in `store/postgres/reserve`, and `TestAnAbortAddsNothingToAColumnThatWasRewritten`.

@@ -48,6 +48,8 @@ type effect struct {
 
 	wholeKeys [][]value // the locks that are on every column of a key
 	Needs     []*guard  // the guards of its parents
+	Pin       *guard    // the guard that keeps the rows of a take or a claim in place
+	undoneBy  []string  // the columns that their abort relies on
 
 	Custom    *Custom
 	signature uint32 // of a custom effect; it is saved after the arguments of each use
@@ -77,18 +79,19 @@ func (e *effect) regclass() string { return literal(e.table.sql) + "::regclass" 
 // Root is an expression for the table, or for the one that it is a partition of.
 func (e *effect) Root() string { return rootOf(e.regclass()) }
 
-// Origin is [originOf] the table, and RowsOrigin that of the table or partition which has the row t.
-func (e *effect) Origin() string     { return e.originIn(e.regclass()) }
-func (e *effect) RowsOrigin() string { return e.originIn("t.tableoid") }
+// Origin is [effect.OriginIn] the table, and RowsOrigin in the table or partition which has the row t.
+func (e *effect) Origin() string     { return e.OriginIn(e.regclass()) }
+func (e *effect) RowsOrigin() string { return e.OriginIn("t.tableoid") }
 
-// originIn adds, for a take, its column's number and version and the table's file. An ALTER that rewrites the column changes
-// both of the last two. VACUUM FULL changes only the file, and any other ALTER of the column only the version.
-func (e *effect) originIn(oid string) string {
-	if e.Kind != "take" {
-		return originOf(oid)
-	}
-	return fmt.Sprintf(`concat_ws(' ', %s, (SELECT a.attnum || ' ' || a.xmin::text FROM pg_attribute a
-		WHERE a.attrelid = %s AND a.attname = (parse_ident(%s))[1]::name), pg_relation_filenode(%[2]s))`, originOf(oid), oid, literal(e.Column))
+// OriginIn is an expression that shows the changes of schema which can replace a row without running its guard. It has five words.
+// Two are [originOf] the table. The third has the numbers of the columns that an abort relies on, and when a partition was attached.
+// The last two are those columns' versions and the table's file. An ALTER that rewrites a column changes both.
+// VACUUM FULL changes only the file, and any other ALTER of a column only its version.
+func (e *effect) OriginIn(oid string) string {
+	return fmt.Sprintf(`concat_ws(' ', %[1]s, (SELECT concat_ws(',', string_agg(a.attnum::text, ',' ORDER BY a.attname),
+			(SELECT string_agg((SELECT i.xmin::text FROM pg_inherits i WHERE i.inhrelid = above.relid), ',') FROM pg_partition_ancestors(%[2]s) AS above))
+			|| ' ' || string_agg(a.xmin::text, ',' ORDER BY a.attname)
+		FROM pg_attribute a WHERE a.attrelid = %[2]s AND a.attname = ANY (%[3]s::name[])), pg_relation_filenode(%[2]s))`, originOf(oid), oid, literals(e.undoneBy))
 }
 
 // OriginAt is the origin's place among the arguments. It follows the values, and a take's amount.
@@ -282,7 +285,7 @@ func (c *Counter) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) 
 	if !columns[0].numeric || columns[0].computed {
 		return nil, fmt.Errorf("cannot take from %s.%s, which must be an integer or numeric column that is not generated", t.name, c.Column)
 	}
-	e := &effect{Kind: "take", table: t, Label: t.name + "." + c.Column, Column: identifier(c.Column)}
+	e := &effect{Kind: "take", table: t, Label: t.name + "." + c.Column, Column: identifier(c.Column), undoneBy: append([]string{c.Column}, c.Key...)}
 	e.Name = fmt.Sprintf("take %s(%s)", e.Label, strings.Join(c.Key, ","))
 	e.setParams(columns[1:], len(c.Key))
 	return e, t.checkKey(c.Key)
@@ -293,7 +296,7 @@ func (u *Unique) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &effect{Kind: "claim", table: t, Label: t.name}
+	e := &effect{Kind: "claim", table: t, Label: t.name, undoneBy: u.Key}
 	e.Name = fmt.Sprintf("claim %s(%s;%s;%s)", t.name, strings.Join(u.Key, ","), strings.Join(u.Columns, ","), u.Confirmed)
 	given := slices.Concat(u.Key, u.Columns)
 	written := given
@@ -315,27 +318,7 @@ func (u *Unique) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	}
 	e.setParams(columns[:len(given)], len(u.Key))
 	e.lockKeys(t, given)
-	// Should the held row be deleted, the lock and its guard keep the key from any other row, which an abort would then delete.
-	if e.wholeKeys = nil; canHash(ctx, conn, e.Key) {
-		e.wholeKeys = slices.DeleteFunc(slices.Clone(e.Locks), func(key []value) bool { return !isKeyOf(e, key) })
-	}
 	return e, errors.Join(t.checkKey(u.Key), t.checkInsert(written))
-}
-
-// isKeyOf reports whether some values are those of an effect's key, in any order.
-func isKeyOf(e *effect, values []value) bool {
-	return len(values) == len(e.Key) && !slices.ContainsFunc(values, func(v value) bool { return !slices.Contains(e.Key, v) })
-}
-
-// canHash asks the server, in the caller's transaction. It has no hash for a few types, such as money and bit.
-func canHash(ctx context.Context, conn *pgx.Conn, key []value) bool {
-	var nulls []string
-	for _, v := range key {
-		nulls = append(nulls, "(NULL::"+v.Type+"[])[1]") // a domain may forbid a null
-	}
-	_, err := conn.Exec(ctx, "SAVEPOINT hashing; SELECT hash_record_extended(ROW("+strings.Join(nulls, ", ")+"), 0)")
-	_, _ = conn.Exec(ctx, "ROLLBACK TO hashing") // if this fails, so does the caller's next statement
-	return err == nil
 }
 
 func (r *Rows) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {

@@ -10,16 +10,16 @@ import (
 )
 
 // A row of [Rows] is in no table while its part is held, so the server would let the application take its key or delete
-// its parent, and the commit would then fail. Guards have the server refuse those, and a second row with the key of a held [Unique].
-// Another refuses a write to a [Counter] unless the writer has said that it only adds or subtracts. They are in guards.sql.
+// its parent, and the commit would then fail. Guards have the server refuse those. Another keeps in place each row that a part has claimed or taken from.
+// The last refuses a write to a [Counter] unless the writer has said that it only adds or subtracts. They are in guards.sql.
 
 // A guard is named for its definition, so that each release has those that it needs, and shares those that are the same.
 type guard struct {
-	Name, Schema string
-	Effect       *effect
+	Name, Schema, SearchPath string
+	Effect                   *effect
 
-	// A guard of a counter has only its Effect.
-	IsCounter bool
+	// A guard of a counter has only its Effect, and so has one that pins held rows.
+	IsCounter, IsPin bool
 
 	// A guard of keys has only these: the unique keys for which a use gives every column.
 	Keys [][]value
@@ -36,16 +36,20 @@ type guard struct {
 const guardMark = hashMark
 
 // guardEffects gives each [Rows], [Unique] and [Counter] its guards, and returns them all.
-func guardEffects(schema string, effects []*effect) (all []*guard, _ error) {
+func guardEffects(schema, searchPath string, effects []*effect) (all []*guard, _ error) {
 	for _, e := range effects {
 		if e.Kind == "take" {
 			all = append(all, &guard{Effect: e, IsCounter: true})
 		}
-		if len(e.wholeKeys) > 0 {
-			all = append(all, &guard{Effect: e, Keys: withLabels(e.wholeKeys)})
+		if e.Kind == "take" || e.Kind == "claim" {
+			e.Pin = &guard{Effect: e, IsPin: true}
+			all = append(all, e.Pin)
 		}
 		if e.Kind != "insert" {
 			continue
+		}
+		if len(e.wholeKeys) > 0 {
+			all = append(all, &guard{Effect: e, Keys: withLabels(e.wholeKeys)})
 		}
 		for _, key := range e.table.foreign {
 			g := &guard{Effect: e, Parent: key.SQL, To: key.To}
@@ -60,7 +64,7 @@ func guardEffects(schema string, effects []*effect) (all []*guard, _ error) {
 		}
 	}
 	for _, g := range all {
-		g.Name, g.Schema = guardMark, schema
+		g.Name, g.Schema, g.SearchPath = guardMark, schema, searchPath
 		text, err := render("guards.sql", g)
 		if err != nil {
 			return nil, err

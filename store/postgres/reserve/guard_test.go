@@ -276,26 +276,6 @@ func TestAnAbortDeletesNoRowFromAnotherTable(t *testing.T) {
 	}
 }
 
-func TestNobodyGetsTheKeyOfAHeldClaimWhoseRowHasGone(t *testing.T) {
-	quays, fares := &reserve.Unique{Table: "quays", Key: []string{"name"}}, &reserve.Unique{Table: "fares", Key: []string{"fare"}}
-	h := emptyHarbor(t)
-	h.Do(`CREATE DOMAIN label AS text NOT NULL`, `CREATE TABLE quays (name label PRIMARY KEY)`, `CREATE TABLE fares (fare money PRIMARY KEY)`)
-	h.serve(func(hold *reserve.Hold, _ string) {
-		hold.Claim(quays, "north")
-		hold.Claim(fares, "1") // a key that has no hash can still be claimed
-	}, quays, fares)
-	const insert = `INSERT INTO quays VALUES ('north')`
-	for i, change := range []string{`TRUNCATE quays, fares`, `DELETE FROM quays; DELETE FROM fares`, `UPDATE quays SET name = 'south'; DELETE FROM fares`} {
-		h.ok(h.send(2*i, ""))
-		h.Do(change)
-		_, err := h.Exec(insert)
-		h.want(err, errFailed, "is held by")
-		h.want(h.send(2*i+1, ""), keelwright.ErrConflict, "is held by")
-		h.ok(h.abort(2 * i))
-	}
-	h.Do(insert)
-}
-
 func TestAnAbortAddsNothingToAColumnThatWasRewritten(t *testing.T) {
 	for change, harmless := range map[string]bool{
 		`ALTER TABLE vessels ALTER free TYPE int USING 10`:       false,

@@ -25,25 +25,55 @@ BEGIN
 		{{- range .Effect.Key}} OR NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}}{{end}} THEN
 		RAISE object_in_use USING MESSAGE = 'Keelwright reserves from ' || {{literal .Effect.Label}} || ', and to write back a value that was read earlier, ' ||
 			'or to delete a row or change its key, could lose reservations: after SET LOCAL keelwright.adjusting = on, ' ||
-			'add to the column or subtract from it in one statement, and do not replace a row while anything is held for it';
+			'add to the column or subtract from it in one statement';
 	END IF;
 	RETURN NULL;
 EXCEPTION WHEN syntax_error_or_access_rule_violation THEN -- a guard that is out of date must not stop the application
 	RETURN NULL;
 END ${{.Name}}$;
 
-CREATE TRIGGER {{.Name}} AFTER UPDATE OR DELETE ON {{.Effect.Table}} FOR EACH ROW {{template "unless meant" .}};
-END IF;
-{{.NextStep}}
-DECLARE
-	each_table regclass; -- a partition inherits only the triggers for rows
+{{template "triggers" .}}
+
+{{- else if .IsPin}}
+{{/*
+An outcome finds its row by the key. So while a part has claimed a row or taken from it, nobody else may delete the row or change its key,
+in a batch or outside. No other row can then have that key.
+
+The guard asks the log, so it needs no hash, and knows of any release's parts. A batch writes the row and the log together. So whoever has
+changed the row sees that the part is held, at any isolation level. TRUNCATE alone removes rows that its snapshot does not show.
+*/ -}}
+IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}') THEN
+CREATE OR REPLACE FUNCTION {{.Schema}}.keelwright_parse_{{.Name}}{{template "parser"}};
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
 BEGIN
-	FOR each_table IN SELECT {{literal .Effect.Table}}::regclass
-		UNION SELECT relid FROM pg_partition_tree({{literal .Effect.Table}}) JOIN pg_class ON oid = relid WHERE relkind <> 'f'
-		EXCEPT SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '{{.Name}}_all'
-	LOOP
-		EXECUTE 'CREATE OR REPLACE TRIGGER {{.Name}}_all AFTER TRUNCATE ON ' || each_table || ${{.Name}}$ {{template "unless meant" .}} ${{.Name}}$;
-	END LOOP;
+	{{- with .Effect}}
+	-- The regclass has the session plan this again when the table is altered.
+	IF {{literal .Table}}::regclass IS NOT NULL AND TG_OP = 'UPDATE'{{range .Key}} AND NEW.{{.Column}} = OLD.{{.Column}}{{end}} THEN
+		RETURN NULL;
+	ELSIF TG_OP = 'TRUNCATE' AND current_setting('transaction_isolation') <> 'read committed' THEN
+		RAISE object_in_use USING MESSAGE = 'Keelwright may hold rows of ' || {{literal .Label}} || ' that this snapshot does not show: run TRUNCATE at READ COMMITTED';
+	ELSIF EXISTS (SELECT FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w,
+			(SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
+		WHERE {{literal .Table}}::regclass IS NOT NULL AND encode(uses.part, 'hex') IS DISTINCT FROM current_setting('keelwright.part', true)
+		AND CASE WHEN TG_OP = 'TRUNCATE' OR {{template "matches" .}} THEN NOT {{template "has another origin" .}} END) THEN
+		RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, ' ||
+			'so it cannot be deleted or given another key: try again once that has ended';
+	END IF;
+	{{- end}}
+	RETURN NULL;
+EXCEPTION WHEN undefined_table OR undefined_column OR undefined_function OR undefined_object OR data_exception THEN
+	RETURN NULL; -- the guard is for a table or a key that is no longer there, and must not stop the application
+END ${{.Name}}$;
+
+{{template "triggers" .}}
+
+DECLARE
+	maker regrole := {{template "maker" .}};
+	needed text[] := ARRAY(SELECT {{literal .Schema}} || '.keelwright_' || unnest('{held, log, reserved}'::text[]));
+BEGIN
+	IF EXISTS (SELECT FROM unnest(needed) AS n WHERE NOT has_table_privilege(maker, n, 'SELECT')) THEN
+		RAISE insufficient_privilege USING MESSAGE = format('the guard runs as the role that made it: run GRANT SELECT ON %s TO %s', array_to_string(needed, ', '), maker);
+	END IF;
 END;
 
 {{- else if .Keys}}
@@ -84,7 +114,7 @@ WHEN (current_setting('keelwright.batch_of', true) IS DISTINCT FROM {{literal .S
 END IF;
 
 DECLARE
-	maker regrole := (SELECT proowner FROM pg_proc WHERE pronamespace = {{literal .Schema}}::regnamespace AND proname = '{{.Name}}');
+	maker regrole := {{template "maker" .}};
 	locks regclass := {{literal .Schema}} || '.keelwright_locks';
 BEGIN
 	IF NOT has_table_privilege(maker, locks, 'INSERT') THEN
@@ -116,9 +146,33 @@ IF NOT EXISTS ({{template "foreign key" .}}) THEN
 END IF;
 {{- end}}
 
+{{/* This ends the IF in which the guard's function is made. */}}
+{{- define "triggers" -}}
+CREATE TRIGGER {{.Name}} AFTER UPDATE OR DELETE ON {{.Effect.Table}} FOR EACH ROW {{template "unless meant" .}};
+END IF;
+{{.NextStep}}
+DECLARE
+	each_table regclass; -- a partition inherits only the triggers for rows
+BEGIN
+	FOR each_table IN SELECT {{literal .Effect.Table}}::regclass
+		UNION SELECT relid FROM pg_partition_tree({{literal .Effect.Table}}) JOIN pg_class ON oid = relid WHERE relkind <> 'f'
+		EXCEPT SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = '{{.Name}}_all'
+	LOOP
+		EXECUTE 'CREATE OR REPLACE TRIGGER {{.Name}}_all AFTER TRUNCATE ON ' || each_table || ${{.Name}}$ {{template "unless meant" .}} ${{.Name}}$;
+	END LOOP;
+END;
+{{- end}}
+
+{{/* A pin lets through an abort's own DELETE, and the batches of the earlier release, which do not say which statement that is. */}}
 {{- define "unless meant" -}}
+{{- if .IsPin -}}
+WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.undoing', true) = {{literal .Effect.Scope}}
+	OR current_setting('keelwright.batch_of', true) = {{literal .Schema}} AND coalesce(current_setting('keelwright.part', true), '') = '') IS NOT TRUE)
+{{- else -}}
 WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(coalesce(current_setting('keelwright.adjusting', true), '')) NOT IN ('on', 'true'))
+{{- end}}
 EXECUTE FUNCTION {{.Schema}}.{{.Name}}()
 {{- end}}
+{{- define "maker"}}(SELECT proowner FROM pg_proc WHERE pronamespace = {{literal .Schema}}::regnamespace AND proname = '{{.Name}}'){{end}}
 {{- define "referring"}}{{range $i, $v := .From}}{{if $i}}, {{end}}k{{$i}}{{end}}{{end}}
 {{- define "foreign key"}}SELECT FROM pg_constraint WHERE connamespace = {{literal .Schema}}::regnamespace AND conname = '{{.Name}}'{{end}}

@@ -40,9 +40,9 @@ func relate(all []*effect) {
 		}
 	}
 	for _, e := range all {
-		// A claimed row is in its table's indexes at once. It needs other locks than its key's only against rows that are not yet.
+		// A claimed row is in its table's indexes at once. It needs locks only against rows that are not yet.
 		if e.Kind == "claim" && !e.Contested {
-			e.Locks = e.wholeKeys
+			e.Locks = nil
 		}
 	}
 }

@@ -1,0 +1,153 @@
+package reserve_test
+
+import (
+	"database/sql"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
+)
+
+var (
+	quays    = &reserve.Unique{Table: "quays", Key: []string{"id"}, Columns: []string{"n"}}
+	quayRoom = &reserve.Counter{Table: "quays", Column: "n", Key: []string{"id"}}
+)
+
+const (
+	quayTable   = `CREATE TABLE quays (id int PRIMARY KEY, n int NOT NULL)`
+	replaceQuay = `DELETE FROM quays WHERE id = '1'; INSERT INTO quays VALUES ('1', 99)`
+	pinned      = "cannot be deleted or given another key"
+)
+
+func claimQuay(hold *reserve.Hold, id string) { hold.Claim(quays, id, 7) }
+
+func TestAHeldRowStaysInPlaceUntilItsOutcome(t *testing.T) {
+	for name, c := range map[string]struct {
+		create   string
+		declared reserve.Option
+		after    string
+	}{
+		"a claim":            {create: quayTable, declared: quays},
+		"a take":             {create: quayTable + `; INSERT INTO quays VALUES (1, 10)`, declared: quayRoom},
+		"a key with no hash": {create: `CREATE TABLE quays (id money PRIMARY KEY, n int)`, declared: quays},
+		"a partition":        {create: quayTable + ` PARTITION BY LIST (id); CREATE TABLE one PARTITION OF quays FOR VALUES IN (1); CREATE TABLE rest PARTITION OF quays DEFAULT`, declared: quays},
+		// That took no lock, and saved no origin after the values.
+		"a claim of the earlier release": {create: quayTable, declared: quays,
+			after: `DELETE FROM keelwright_locks; UPDATE keelwright_reserved SET effects = ARRAY['{"claim quays(id;n;)": [["1", "7"]]}'::jsonb]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(c.create, `INSERT INTO quays VALUES ('2', 0)`)
+			if c.declared == quays {
+				h.serve(claimQuay, quays)
+			} else {
+				h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 3, id) }, quayRoom)
+			}
+			before := h.Number(`SELECT sum(n) FROM quays`)
+			h.ok(h.send(1, "1"))
+			h.Do(c.after + ";")
+			for _, change := range []string{replaceQuay, `UPDATE quays SET id = '3' WHERE id = '1'`, `TRUNCATE quays`} {
+				_, err := h.Exec(adjusting + change)
+				h.want(err, errFailed, pinned)
+			}
+			h.Do(adjusting + `UPDATE quays SET id = id; UPDATE quays SET id = '4' WHERE id = '2'; DELETE FROM quays WHERE id = '4'`) // the control
+			h.ok(h.abort(1))
+			h.wantNumber(`SELECT coalesce(sum(n), 0) FROM quays`, before)
+			h.Do(adjusting + replaceQuay + `; TRUNCATE quays`)
+		})
+	}
+}
+
+func TestNoPartReplacesARowThatAnotherHolds(t *testing.T) {
+	replace := &reserve.Custom{Name: "replace", Reserve: `SELECT replace_quay()`}
+	for name, intrude := range map[string]func(*reserve.Hold){
+		"a custom statement": func(hold *reserve.Hold) { hold.Run(replace) },
+		"a trigger":          func(hold *reserve.Hold) { hold.Insert(tickets, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(quayTable, `CREATE TABLE tickets (id int); CREATE FUNCTION replace_quay() RETURNS void LANGUAGE sql AS $$`+replaceQuay+`$$;
+				CREATE FUNCTION intrude() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM replace_quay(); RETURN NULL; END';
+				CREATE TRIGGER intrude AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION intrude()`)
+			h.serve(func(hold *reserve.Hold, id string) {
+				if id == "" {
+					intrude(hold)
+				} else {
+					claimQuay(hold, id)
+				}
+			}, quays, tickets, replace)
+			votes := h.together(func() error { return h.send(1, "1") }, func() error { return h.send(2, "") })
+			h.ok(votes[0])
+			h.want(votes[1], keelwright.ErrConflict, pinned)
+			h.want(h.send(3, ""), keelwright.ErrConflict, pinned)
+			h.ok(h.abort(1), h.send(4, ""), h.commit(4))
+			h.wantNumber(`SELECT sum(n) FROM quays`, 99)
+		})
+	}
+}
+
+// The trigger runs inside the abort's own DELETE, which the guard lets through.
+func TestAnAbortsTriggerWaitsToReplaceARowThatAnotherPartHolds(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(quayTable)
+	h.serve(claimQuay, quays)
+	h.ok(h.send(1, "1"), h.send(2, "2"))
+	h.Do(`CREATE FUNCTION intrude() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN ` + replaceQuay + `; RETURN NULL; END$$;
+		CREATE TRIGGER intrude AFTER DELETE ON quays FOR EACH ROW WHEN (OLD.id = 2) EXECUTE FUNCTION intrude()`)
+	h.want(h.abort(2), keelwright.ErrConflict, pinned)
+	h.ok(h.abort(1), h.abort(2))
+	h.wantNumber(`SELECT sum(n) FROM quays`, 99)
+}
+
+func TestAPartMayDeleteItsOwnClaim(t *testing.T) {
+	release := &reserve.Custom{Name: "release", Confirm: `DELETE FROM quays WHERE id = $1`}
+	h := emptyHarbor(t)
+	h.Do(quayTable)
+	h.serve(func(hold *reserve.Hold, id string) { claimQuay(hold, id); hold.Run(release, id) }, quays, release)
+	h.ok(h.send(1, "1"), h.send(2, "2"))
+	h.ok(h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })...)
+	h.wantNumber(`SELECT count(*) FROM quays`, 0)
+}
+
+func TestAnOldSnapshotTruncatesNoClaim(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(quayTable)
+	h.serve(claimQuay, quays)
+	app, err := h.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
+	h.ok(err)
+	defer app.Rollback()
+	_, err = app.Exec(`SELECT`)
+	h.ok(err, h.send(1, "1"))
+	_, err = app.Exec(`TRUNCATE quays`)
+	h.want(err, errFailed, "READ COMMITTED")
+}
+
+// No trigger runs for these.
+func TestAnAbortDeletesNoRowThatAChangeOfSchemaPutInItsPlace(t *testing.T) {
+	for name, c := range map[string]struct{ create, change string }{
+		"rewritten keys": {quayTable + `; INSERT INTO quays VALUES (2, 99)`, `ALTER TABLE quays ALTER id TYPE int USING id - 1`},
+		"a detached partition": {quayTable + ` PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF quays DEFAULT`,
+			`ALTER TABLE quays DETACH PARTITION rest; DELETE FROM rest; INSERT INTO rest VALUES (1, 99); ALTER TABLE quays ATTACH PARTITION rest DEFAULT`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(c.create)
+			h.serve(claimQuay, quays)
+			h.ok(h.send(1, "1"))
+			h.Do(c.change)
+			h.want(h.abort(1), errFailed, "has been replaced")
+			h.wantNumber(`SELECT n FROM quays WHERE id = 1`, 99)
+			h.Do(`DELETE FROM quays WHERE id = 1`) // as the error advises
+			h.ok(h.abort(1))
+		})
+	}
+}
+
+func TestNothingIsClaimedInWhatIsNewerThanItsGuard(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(quayTable)
+	h.serve(claimQuay, quays)
+	h.Do(`DROP TABLE quays`, quayTable)
+	h.want(h.send(1, "1"), errFailed, "call Migrate")
+	h.ok(reserve.Migrate(t.Context(), h.DSN, quays), h.send(2, "1"))
+}
