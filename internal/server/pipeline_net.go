@@ -12,9 +12,8 @@ import (
 // A machineNet is the state machine's network. The machine cannot touch the nodes, which other threads may be using. So
 // its messages are kept for their shards' next turns, and it goes by what the shards last measured.
 type machineNet struct {
-	routes  map[protocol.Peer]*route
-	encoder wire.Encoder
-	decoder wire.Decoder
+	routes map[protocol.Peer]*route
+	Detacher
 }
 
 // A route is a session's shard, and its measures.
@@ -26,18 +25,24 @@ type route struct {
 // Send implements [protocol.Network].
 func (n *machineNet) Send(to protocol.Peer, m protocol.Message) {
 	if r := n.routes[to]; r != nil {
-		if m = n.detach(m); m != nil {
+		if m = n.Detach(m); m != nil {
 			r.shard.produced = append(r.shard.produced, output{to, m})
 		}
 	}
 }
 
-// detach returns a message that another thread can encode while the machine goes on. Those of the commit path,
+// A Detacher copies a state machine's messages. The zero value is ready to use.
+type Detacher struct {
+	encoder wire.Encoder
+	decoder wire.Decoder
+}
+
+// Detach returns a message that another thread can encode while the machine goes on. Those of the commit path,
 // and lists, refer only to memory that never changes again. Any other may refer to live state, so it is copied.
 //
 // It returns nil for a message that cannot be read back, which no peer would have accepted either. Some
 // quote what a peer has sent, so that must not stop the process.
-func (n *machineNet) detach(m protocol.Message) (detached protocol.Message) {
+func (n *Detacher) Detach(m protocol.Message) (detached protocol.Message) {
 	switch m.(type) {
 	case protocol.Prepare, protocol.Phase2a, protocol.Phase2b, protocol.Decision, protocol.Refusal,
 		protocol.Gather, protocol.Accepted, protocol.Request, protocol.Response,

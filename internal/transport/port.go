@@ -57,9 +57,12 @@ func OpenPort(ctx context.Context, addr string, wanted int, forFirst func(*x509.
 	}
 	return &Port{
 		origin: time.Now(), conns: append([]*net.UDPConn{first}, others...), forFirst: forFirst,
-		handshakes: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		handshakes: make(chan struct{}, HandshakeThreads(runtime.GOMAXPROCS(0))),
 	}, unsplit, nil
 }
+
+// HandshakeThreads is how many steps of handshakes run at once, in a process that may run so many threads.
+func HandshakeThreads(threads int) int { return max(1, threads/4) }
 
 // Shards is the number of sockets.
 func (p *Port) Shards() int { return max(len(p.conns), 1) }

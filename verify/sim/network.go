@@ -2,7 +2,7 @@ package sim
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"hash/crc32"
 	"net/netip"
@@ -12,6 +12,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
+	"github.com/keelwright/keelwright/verify/virtual"
 )
 
 type network struct {
@@ -53,37 +54,13 @@ func (p *process) emit(to netip.AddrPort, packet []byte) {
 	}
 }
 
-// A handshake stands in for TLS, which would cost more than the rest of a run. Each end sends
-// its process's index and a nonce in the clear.
-type handshake struct {
-	w      *world
-	dialer bool
-	hello  []byte
-	keys   *transport.Keys
-}
-
 // Dial and Accept implement [transport.Handshaker].
 func (p *process) Dial(string) transport.Handshake { return p.handshake(true) }
 func (p *process) Accept() transport.Handshake     { return p.handshake(false) }
 
-func (p *process) handshake(dialer bool) *handshake {
-	return &handshake{w: p.w, dialer: dialer, hello: binary.BigEndian.AppendUint64([]byte{byte(p.index)}, p.w.rand.Uint64())}
-}
-
-func (h *handshake) Step(flight []byte) ([]byte, *transport.Keys, error) {
-	keys := func(transcript ...[]byte) *transport.Keys {
-		return &transport.Keys{Secret: sha256.Sum256(slices.Concat(transcript...)), Peer: h.w.processes[flight[0]].certificate}
+func (p *process) handshake(dialer bool) *virtual.Handshake {
+	return &virtual.Handshake{
+		Dialer: dialer, Hello: binary.BigEndian.AppendUint64([]byte{byte(p.index)}, p.w.rand.Uint64()),
+		Sender: func(hello []byte) *x509.Certificate { return p.w.processes[hello[0]].certificate },
 	}
-	switch {
-	case h.dialer && flight == nil:
-		return h.hello, nil, nil
-	case h.dialer:
-		return nil, keys(h.hello, flight), nil
-	case h.keys == nil:
-		h.keys = keys(flight, h.hello)
-		return h.hello, nil, nil
-	}
-	return nil, h.keys, nil
 }
-
-func (h *handshake) Close() {}

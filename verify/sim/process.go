@@ -172,7 +172,7 @@ func (p *process) turnIn(d time.Duration) {
 	}
 	due := w.now + d + lateness
 	p.turnDue = due
-	w.events.push(due, func() {
+	w.events.Push(due, func() {
 		if p.turnDue == due {
 			p.turn()
 		}

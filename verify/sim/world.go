@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/verify/virtual"
 )
 
 const (
@@ -21,7 +22,7 @@ type world struct {
 	plan
 	dice
 	now      time.Duration
-	events   eventQueue
+	events   virtual.Events
 	trace    io.Writer
 	counters Counters
 
@@ -124,67 +125,15 @@ func (w *world) logf(format string, args ...any) {
 	}
 }
 
-func (w *world) after(d time.Duration, f func()) { w.events.push(w.now+d, f) }
+func (w *world) after(d time.Duration, f func()) { w.events.Push(w.now+d, f) }
 
 func (w *world) runFor(d time.Duration) {
 	end := w.now + d
-	for w.events.next() <= end {
-		e := w.events.pop()
-		w.now = e.at
-		e.run()
+	for w.events.Next() <= end {
+		w.now = w.events.Next()
+		w.events.Pop()()
 	}
 	w.now = end
-}
-
-// An eventQueue is a heap by time, and then by arrival. It does without container/heap, which
-// would allocate for every event.
-type eventQueue struct {
-	heap   []event
-	pushed uint64
-}
-
-type event struct {
-	at    time.Duration
-	order uint64
-	run   func()
-}
-
-func (e event) before(other event) bool {
-	return e.at < other.at || e.at == other.at && e.order < other.order
-}
-
-func (q *eventQueue) next() time.Duration {
-	if len(q.heap) == 0 {
-		return protocol.Never
-	}
-	return q.heap[0].at
-}
-
-func (q *eventQueue) push(at time.Duration, run func()) {
-	q.pushed++
-	e, i := event{at, q.pushed, run}, len(q.heap)
-	q.heap = append(q.heap, e)
-	for ; i > 0 && e.before(q.heap[(i-1)/2]); i = (i - 1) / 2 {
-		q.heap[i] = q.heap[(i-1)/2]
-	}
-	q.heap[i] = e
-}
-
-func (q *eventQueue) pop() event {
-	n := len(q.heap) - 1
-	first, last, i := q.heap[0], q.heap[n], 0
-	for child := 1; child < n; i, child = child, 2*child+1 {
-		if child+1 < n && q.heap[child+1].before(q.heap[child]) {
-			child++
-		}
-		if !q.heap[child].before(last) {
-			break
-		}
-		q.heap[i] = q.heap[child]
-	}
-	q.heap[i] = last
-	q.heap = q.heap[:n]
-	return first
 }
 
 // dice is the one source of chance.

@@ -1,0 +1,64 @@
+//go:build linux
+
+// Fleet runs the real acceptors, participants, clients, encoding, link and log in virtual time, with thousands of
+// endpoints, 5% loss and Harborline's bookings. It shows what grows with the number of processes. The simulator checks
+// answers far more closely, but has room for only a few.
+//
+//	go run ./verify/fleet -services 400 -replicas 30 -clients 4000 -phases idle,load,restart,blackout
+//
+// Packets and handshakes cost an acceptor fixed times; see cpu.go. With -timed, its state machine also stands still for
+// the CPU time that each round really took. Without it, a run does not depend on the machine.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"strings"
+	"time"
+)
+
+func main() {
+	var s shape
+	flag.IntVar(&s.acceptors, "acceptors", 3, "members of the one group")
+	flag.IntVar(&s.cores, "cores", 8, "of each acceptor")
+	flag.IntVar(&s.services, "services", 400, "names")
+	flag.IntVar(&s.replicas, "replicas", 1, "processes of each service")
+	flag.IntVar(&s.clients, "clients", 8, "processes, which share one credential")
+	flag.Float64Var(&s.rate, "rate", 30000, "bookings a second, in every phase but idle")
+	flag.BoolVar(&s.sole, "sole", false, "send every booking to the first acceptor that serves, as clients do on crowded machines")
+	flag.BoolVar(&s.timed, "timed", true, "measure the state machines' rounds, and charge for them")
+	flag.DurationVar(&s.phase, "for", 6*time.Second, "the length of the phases idle and load, and of an absence")
+	phases := flag.String("phases", "idle,load", "any of idle, load, restart, absence, blackout and release, in order")
+	profile := flag.String("profile", "", "a file for a CPU profile of the phases")
+	flag.Parse()
+
+	runtime.LockOSThread()
+	debug.SetGCPercent(-1) // it collects between events instead, so that no round is charged for the whole fleet's garbage
+	s.collects = true
+	w := newWorld(s)
+	fmt.Print("start: ", w.measure(w.start))
+	if *profile != "" {
+		f, err := os.Create(*profile)
+		must(err)
+		must(pprof.StartCPUProfile(f))
+		defer pprof.StopCPUProfile()
+	}
+	for name := range strings.SplitSeq(*phases, ",") {
+		phase := map[string]func(){"idle": w.idle, "load": w.steady, "restart": w.restart, "absence": w.absence, "blackout": w.blackout, "release": w.release}[name]
+		if phase == nil {
+			log.Fatalf("there is no phase %q", name)
+		}
+		fmt.Print(name, ": ", w.measure(phase))
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}

@@ -1,0 +1,196 @@
+//go:build linux
+
+package main
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/server"
+	"github.com/keelwright/keelwright/internal/storage/archive"
+	"github.com/keelwright/keelwright/internal/storage/wal"
+)
+
+const logDir = "/log"
+
+// A member is an acceptor with its disk. As in a real one, the state machine takes its inputs in rounds, and its messages
+// are encoded afterwards, so that a round can be timed by itself.
+type member struct {
+	*process
+	*acceptor.Acceptor
+	protocol.Network
+	self  protocol.Member
+	fs    vfs.FS
+	lists lists
+
+	boot           *server.Incarnation
+	inputs         []func(protocol.Time)
+	detacher       server.Detacher
+	outputs        []output
+	roles          map[protocol.Peer]protocol.Role
+	sessions       map[protocol.Role]int
+	dirty, syncing bool
+}
+
+type output struct {
+	to      protocol.Peer
+	message protocol.Message
+}
+
+func (w *world) addMember(self protocol.Member) {
+	id := protocol.GroupID(0).Acceptor(self)
+	m := &member{process: w.addProcess(pki.RoleAcceptor, pki.AcceptorName(uint16(id)), ""), self: self, fs: vfs.NewMem(), lists: lists{}}
+	must(server.CreateLog(m.fs, logDir, wal.Options{Rand: w.entropy}, true))
+	w.members, w.seeds = append(w.members, m), append(w.seeds, config.Place(id, m.address().String()))
+}
+
+func (m *member) start() {
+	w := m.w
+	cfg := acceptor.Config{
+		Self: m.self, Size: w.acceptors, VoteDeadline: 3 * time.Second, Retention: time.Hour,
+		Epochs: acceptor.DefaultEpochs, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+	}
+	for _, s := range w.stores {
+		cfg.Services = append(cfg.Services, s.name)
+	}
+	boot, err := server.OpenIncarnation(0, server.IncarnationConfig{
+		Network:  func(n protocol.Network) protocol.Network { m.Network = n; return m },
+		Acceptor: cfg, Transport: m.transport(), FS: m.fs, LogDir: logDir, Log: wal.Options{Rand: w.entropy}, Archive: m.lists,
+	})
+	must(err)
+	m.boot, m.Acceptor, m.cpu, m.syncing, m.inputs = boot, boot.Acceptor, newCPU(w.cores), false, nil
+	m.roles, m.sessions = map[protocol.Peer]protocol.Role{}, map[protocol.Role]int{}
+	boot.Endpoint.Offload = func(_ time.Duration, work func(), done func(time.Duration)) {
+		m.later(m.cpu.handshake(w.now), func() {
+			work()
+			done(m.clock())
+		})
+	}
+	m.begin(boot.Node, m)
+	m.every(100*ms, func() { must(boot.Log.Maintain()) })
+	m.every(5*time.Second, func() {
+		var keepFrom uint64
+		w.tally.checkpoints = append(w.tally.checkpoints, m.timed(func() { keepFrom = m.Checkpoint(m.clock()) }))
+		must(boot.Trim(keepFrom))
+	})
+}
+
+func (m *member) every(interval time.Duration, f func()) {
+	m.later(interval, func() {
+		f()
+		m.every(interval, f)
+	})
+}
+
+// timed charges the state machine for f.
+func (m *member) timed(f func()) (took time.Duration) {
+	if !m.w.timed {
+		f()
+		return 0
+	}
+	began := threadTime()
+	f()
+	took = threadTime() - began
+	m.cpu.stalled += took
+	m.w.tally.machines[m.self] += took
+	return took
+}
+
+// Connected and the methods after it implement [protocol.Machine].
+func (m *member) Connected(_ protocol.Time, p protocol.Peer, who protocol.Identity) {
+	m.roles[p] = who.Role
+	m.sessions[who.Role]++
+	m.inputs = append(m.inputs, func(now protocol.Time) { m.Acceptor.Connected(now, p, who) })
+}
+
+func (m *member) Disconnected(_ protocol.Time, p protocol.Peer) {
+	if role, found := m.roles[p]; found {
+		m.sessions[role]--
+	}
+	m.inputs = append(m.inputs, func(now protocol.Time) { m.Acceptor.Disconnected(now, p) })
+}
+
+func (m *member) Suspected(_ protocol.Time, p protocol.Peer, suspect bool) {
+	m.inputs = append(m.inputs, func(now protocol.Time) { m.Acceptor.Suspected(now, p, suspect) })
+}
+
+func (m *member) Receive(_ protocol.Time, from protocol.Peer, message protocol.Message) {
+	if m.roles[from] != protocol.RoleAcceptor { // or else it was counted when it was sent
+		m.w.tally.messages[reflect.TypeOf(message)]++
+	}
+	m.inputs = append(m.inputs, func(now protocol.Time) { m.Acceptor.Receive(now, from, message) })
+}
+
+func (m *member) Tick(now protocol.Time) (next protocol.Time) {
+	if len(m.inputs) > 0 {
+		m.timed(func() {
+			for _, input := range m.inputs {
+				input(now)
+			}
+		})
+	}
+	m.w.tally.noteTick(m.w.now, m.self, m.timed(func() { next = m.Acceptor.Tick(now) }))
+	for _, o := range m.outputs {
+		m.w.tally.messages[reflect.TypeOf(o.message)]++
+		m.Network.Send(o.to, o.message)
+	}
+	m.inputs, m.outputs = m.inputs[:0], m.outputs[:0]
+	must(m.boot.Err())
+	if m.dirty = m.boot.NeedsSync() || m.dirty; m.dirty && !m.syncing {
+		m.sync()
+	}
+	return next
+}
+
+// Send implements [protocol.Network].
+func (m *member) Send(to protocol.Peer, message protocol.Message) {
+	if message = m.detacher.Detach(message); message != nil {
+		m.outputs = append(m.outputs, output{to, message})
+	}
+}
+
+func (m *member) sync() {
+	m.dirty, m.syncing = false, true
+	index, err := m.boot.Log.Sync()
+	must(err)
+	m.later(syncTime, func() {
+		m.syncing = false
+		m.inputs = append(m.inputs, func(now protocol.Time) { m.Synced(now, index) })
+	})
+}
+
+func (m *member) catchingUp() bool {
+	status := m.Status()
+	return !status.Serving || !status.Joined || status.EpochsBeforeRestart+status.MissingLists > 0
+}
+
+// lists is a [server.Archive] that loses nothing.
+type lists map[[2]uint64][]byte
+
+func (l lists) Put(series uint64, number uint32, blob []byte) error {
+	l[[2]uint64{series, uint64(number)}] = blob
+	return nil
+}
+
+func (l lists) Get(series uint64, number uint32) ([]byte, error) {
+	if blob := l[[2]uint64{series, uint64(number)}]; blob != nil {
+		return blob, nil
+	}
+	return nil, archive.ErrNotFound
+}
+
+func (l lists) Drop(series uint64, from, to uint32) error {
+	for number := from; number < to; number++ {
+		delete(l, [2]uint64{series, uint64(number)})
+	}
+	return nil
+}
+
+func (lists) Flush() error { return nil }
