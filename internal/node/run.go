@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"time"
 
@@ -14,6 +15,7 @@ const (
 	// resolveInterval is how often a host name is looked up while there is no session to it.
 	resolveInterval = 500 * time.Millisecond
 	reseedInterval  = time.Second
+	refusalInterval = 100 * time.Millisecond
 )
 
 // A Runner drives a node from a socket.
@@ -54,6 +56,18 @@ func (n *Node) reseedWhenAlone(ctx context.Context, loop *transport.Loop) {
 			})
 		}
 	}
+}
+
+// Refused returns a channel that is sent the reasons once so many acceptors are refusing the node's sessions.
+func (n *Node) Refused(ctx context.Context, r *Runner, acceptors int) <-chan error {
+	refused := make(chan error, 1)
+	go func() {
+		var reasons []error
+		if await(ctx, r.Loop, refusalInterval, func() bool { reasons = n.Endpoint.Refusals(); return len(reasons) >= acceptors }) {
+			refused <- errors.Join(reasons...)
+		}
+	}()
+	return refused
 }
 
 // Close ends every session.

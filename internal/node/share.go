@@ -1,11 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
@@ -32,14 +34,14 @@ const (
 	maxQueuedEnvelopes = 4096
 	maxQueuedBytes     = 4 << 20
 
-	// A credential may have maxSessions at each acceptor. It may open them all at once, and after
-	// that one in each sessionInterval, since each is sent the trust list and the layout.
-	maxSessions     = 1024
-	sessionInterval = 10 * time.Millisecond
+	// A service's credential may have maxServiceSessions at each acceptor, and any other maxClientSessions. Every replica of
+	// a service is told of every other, so those cost more. A credential may open them all at once, and as many again in
+	// each reopenPeriod, since each is sent the trust list and the layout.
+	maxServiceSessions, maxClientSessions = 1024, 10_000
+	reopenPeriod                          = 10 * time.Second
 
 	// A listener's last places are kept for acceptors, and for credentials that have only a few sessions.
-	crowded, fewSessions = transport.MaxSessions - 1<<13, 16
-	full                 = transport.MaxSessions - 1<<10
+	keptForAcceptors, keptForFew, fewSessions = 1 << 10, 1 << 13, 16
 
 	pruneInterval = 10 * time.Second
 )
@@ -67,6 +69,8 @@ type sharing struct {
 
 // parties is the credentials that use a node or any of its siblings. Their sessions are bounded for all of those together.
 type parties struct {
+	places int // for sessions
+
 	mu       sync.Mutex
 	byName   map[string]*party
 	pruneDue time.Duration
@@ -78,10 +82,13 @@ type party struct {
 	accounts map[*sharing]*account
 }
 
-// open returns the account for a credential's new session, or nil if it may not have another now.
+// open returns the account for a credential's new session, or why it may not have another now.
 // The node and its siblings have so many sessions in all, with the new one.
-func (sh *sharing) open(now time.Duration, credential string, all int) *account {
-	ps := sh.parties
+func (sh *sharing) open(now time.Duration, credential string, role pki.Role, all int) (*account, error) {
+	ps, most := sh.parties, maxClientSessions
+	if role == pki.RoleService {
+		most = maxServiceSessions
+	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if now >= ps.pruneDue {
@@ -93,16 +100,18 @@ func (sh *sharing) open(now time.Duration, credential string, all int) *account 
 		p = &party{accounts: map[*sharing]*account{}}
 		ps.byName[credential] = p
 	}
-	if p.Sessions() >= maxSessions || p.openedTo-now >= maxSessions*sessionInterval {
-		return nil
+	switch {
+	case p.Sessions() >= most:
+		return nil, fmt.Errorf("%d processes are connected with this credential, which is the most that it may have; stop some, or issue another credential", most)
+	case p.openedTo-now >= reopenPeriod:
+		return nil, fmt.Errorf("this credential has opened more than %d sessions in %v; look for processes that keep restarting", most, reopenPeriod)
+	case all > ps.places-keptForAcceptors || all > ps.places-keptForFew && p.Sessions() >= fewSessions:
+		return nil, fmt.Errorf("more than %d processes are connected to the cluster; stop some, or have them share an agent", ps.places-keptForFew)
 	}
-	if all > full || all > crowded && p.Sessions() >= fewSessions {
-		return nil
-	}
-	if p.openedTo = max(p.openedTo, now) + sessionInterval; p.accounts[sh] == nil {
+	if p.openedTo = max(p.openedTo, now) + reopenPeriod/time.Duration(most); p.accounts[sh] == nil {
 		p.accounts[sh] = &account{link: transport.Account{Party: &p.Party}}
 	}
-	return p.accounts[sh]
+	return p.accounts[sh], nil
 }
 
 // share handles an envelope now if its sender's allowance has room, and otherwise queues it.

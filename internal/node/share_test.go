@@ -3,12 +3,15 @@ package node
 import (
 	"bytes"
 	"crypto/x509"
+	"fmt"
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -59,7 +62,7 @@ func newHall() *hall {
 	return h
 }
 
-// call opens sessions for a client whose name is one letter.
+// call opens sessions for a client whose name is one letter, or a service with a longer one.
 func (h *hall) call(name string, sessions int) *caller {
 	c := &caller{name: name, addr: netip.AddrPortFrom(hallAddr.Addr(), uint16(2+len(h.callers)))}
 	c.Endpoint, h.callers = transport.NewEndpoint(transport.Config{Handshaker: saysWho(name)}, c), append(h.callers, c)
@@ -130,6 +133,9 @@ func (g *greeting) Step(flight []byte) ([]byte, *transport.Keys, error) {
 		return flight, nil, nil
 	}
 	uri := &url.URL{Scheme: "keelwright", Host: "test", Path: "/client/" + g.name}
+	if len(g.name) > 1 {
+		uri.Path, uri.RawQuery = "/service/"+g.name, "services="+g.name
+	}
 	return nil, &transport.Keys{Peer: &x509.Certificate{URIs: []*url.URL{uri}}}, nil
 }
 
@@ -216,12 +222,18 @@ func TestItemsCountAgainstTheAllowance(t *testing.T) {
 
 func TestOneCredentialsSessionsAreBounded(t *testing.T) {
 	h := newHall()
-	h.call("f", maxSessions+10)
+	greedy := h.call("flights", maxServiceSessions+10)
 	h.run(3 * time.Second)
 	other := h.call("o", 1)
 	h.run(time.Second)
-	if len(h.present) != maxSessions+1 || len(other.peers) != 1 || h.Ended().Refused < 10 {
+	if len(h.present) != maxServiceSessions+1 || len(other.peers) != 1 || h.Ended().Refused < 10 {
 		t.Errorf("%d sessions, of which %d the other credential's; the node says %+v", len(h.present), len(other.peers), h.Ended())
+	}
+	if told := greedy.Refusals(); len(told) != 10 || !strings.Contains(told[0].Error(), "1024 processes are connected with this credential") {
+		t.Errorf("the ten beyond the bound were told %q", told)
+	}
+	if refused := h.Ended().Refused; refused > 10*4 {
+		t.Errorf("in four seconds they made the listener finish %d handshakes", refused)
 	}
 }
 
@@ -303,13 +315,14 @@ func TestACredentialCannotMakeEveryTurnResendToIt(t *testing.T) {
 func TestCredentialsWithinTheirSharesLeaveRoomForAnothersSession(t *testing.T) {
 	t.Parallel()
 	h := newHall()
+	h.parties.places = 24 * maxServiceSessions
 	for name := range 20 {
-		h.call(string(rune('A'+name)), maxSessions)
+		h.call(string(rune('A'+name)), maxServiceSessions)
 		h.run(500 * time.Millisecond)
 	}
 	other := h.call("o", 1)
 	h.run(time.Second)
-	if len(h.present) < 16*maxSessions || len(other.peers) != 1 {
+	if len(h.present) < 16*maxServiceSessions || len(other.peers) != 1 {
 		t.Errorf("%d sessions, of which %d the other credential's", len(h.present), len(other.peers))
 	}
 }
@@ -318,13 +331,32 @@ func TestSiblingsShareACredentialsLimitOnSessions(t *testing.T) {
 	cfg := transport.Config{Handshaker: saysWho(""), Listen: true}
 	first := New(cfg)
 	nodes, opened := []*Node{first, first.Sibling(cfg)}, map[*account]int{}
-	for i := range 2 * maxSessions {
-		opened[nodes[i%2].open(0, "greedy", 1)]++
+	for i := range 2 * maxServiceSessions {
+		a, _ := nodes[i%2].open(0, "greedy", pki.RoleService, 1)
+		opened[a]++
 	}
-	if refused := opened[nil]; refused != maxSessions || len(opened) != 1+len(nodes) {
-		t.Errorf("%d sessions were refused, want %d, and the rest have %d accounts, want one in each node", refused, maxSessions, len(opened)-1)
+	if refused := opened[nil]; refused != maxServiceSessions || len(opened) != 1+len(nodes) {
+		t.Errorf("%d sessions were refused, want %d, and the rest have %d accounts, want one in each node", refused, maxServiceSessions, len(opened)-1)
 	}
-	if nodes[1].open(0, "other", 1) == nil {
+	if _, err := nodes[1].open(0, "other", pki.RoleService, 1); err != nil {
 		t.Error("another credential was refused")
+	}
+}
+
+func TestTheBoundsLeaveRoomForAReleaseThatDoublesALargeFleet(t *testing.T) {
+	n, all := New(transport.Config{Handshaker: saysWho(""), Listen: true}), 0
+	open := func(credential string, role pki.Role, sessions int) {
+		for range sessions {
+			all++
+			if _, err := n.open(0, credential, role, all); err != nil {
+				t.Fatalf("session %d: %v", all, err)
+			}
+		}
+	}
+	for service := range 400 {
+		open(fmt.Sprint(service), pki.RoleService, 2*30)
+	}
+	if open("web", pki.RoleClient, 2*4000); all > n.parties.places-keptForFew {
+		t.Errorf("with %d sessions, a credential may have only %d", all, fewSessions)
 	}
 }

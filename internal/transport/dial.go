@@ -26,9 +26,10 @@ type dial struct {
 	attempt  *exchange
 	keys     *Keys // the attempt's, until the listener confirms it
 	retryAt  time.Duration
-	failures int  // since the last session
-	urgent   bool // locks may be waiting for it: it has had a session, or was hurried
-	renewing bool // the session is to be replaced
+	failures int     // since the last session
+	urgent   bool    // locks may be waiting for it: it has had a session, or was hurried
+	renewing bool    // the session is to be replaced
+	refusal  refusal // that ended the last session, if any
 }
 
 // A Call is a dial, as its owner holds it. The zero Call is one that has been hung up.
@@ -86,7 +87,7 @@ func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
 			return d.retryAt
 		}
 		id := sessionID(binary.BigEndian.Uint64(d.e.random(8)) | 1)
-		d.attempt = &exchange{id: id, addr: d.addr, began: now, expects: kindCookie}
+		d.attempt = &exchange{id: id, addr: d.addr, cookie: cookie{byte(d.e.rank())}, began: now, expects: kindCookie}
 		d.send(now)
 	}
 	if now >= d.resendAt(leastGap) {
@@ -97,7 +98,7 @@ func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
 
 func (d *dial) resendAt(leastGap time.Duration) time.Duration {
 	x := d.attempt
-	return x.sentAt + max(leastGap, min(minFlightGap+(x.sentAt-x.began)/16, maxFlightGap))
+	return max(x.calledAt, x.sentAt+max(leastGap, min(minFlightGap+(x.sentAt-x.began)/16, maxFlightGap)))
 }
 
 // send sends whatever asks for the packet that the attempt expects.
@@ -119,6 +120,8 @@ func (d *dial) receive(now time.Duration, k kind, body, packet []byte) bool {
 	switch {
 	case k == kindReset:
 		d.fail(now, errHandshakeReset)
+	case k == kindWait:
+		return x.wait(now, body)
 	case k != x.expects || len(body) < cookieSize:
 		return false
 	case k == kindCookie:
@@ -126,6 +129,7 @@ func (d *dial) receive(now time.Duration, k kind, body, packet []byte) bool {
 		x.handshake = d.e.cfg.Handshaker.Dial(d.serverName)
 		d.step(now, nil, kindReply)
 	case k == kindReply:
+		x.calledAt = 0
 		if flight, complete := x.collect(body[cookieSize:]); complete {
 			d.step(now, flight, kindData)
 		}
@@ -177,7 +181,9 @@ func (d *dial) fail(now time.Duration, err error) {
 }
 
 func (d *dial) sessionEnded(now time.Duration) {
-	d.session, d.urgent, d.retryAt = nil, true, now+minRedialGap
+	d.urgent, d.retryAt = true, now+minRedialGap
+	d.noteRefusal(now, d.session.refusal)
+	d.session = nil
 }
 
 func (d *dial) abandon() {

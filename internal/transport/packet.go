@@ -10,13 +10,14 @@ import (
 //	version:1 kind:1 session:8 body
 //
 //	kind    sender    body
-//	knock   dialer    zeros:16          as long as its answer
+//	knock   dialer    rank:1 zeros:15   as long as its answer
 //	cookie  listener  cookie:16
 //	hello   dialer  \
 //	reply   listener > cookie:16 index:1 count:1 a piece of a handshake flight
 //	finish  dialer  /
 //	data    either    counter:6 frame tag:16     see seal.go and frame.go
 //	reset   either    nothing           "I know no such session"
+//	wait    listener  cookie:16 millis:2   "I have no room; say hello again after so long"
 const (
 	version    = 2
 	headerSize = 10
@@ -32,6 +33,7 @@ const (
 	kindFinish
 	kindData
 	kindReset
+	kindWait
 )
 
 // A sessionID is drawn at random by the dialer. Its low bit names the end that

@@ -61,9 +61,6 @@ func OpenPort(ctx context.Context, addr string, wanted int, forFirst func(*x509.
 	}, unsplit, nil
 }
 
-// HandshakeThreads is how many steps of handshakes run at once, in a process that may run so many threads.
-func HandshakeThreads(threads int) int { return max(1, threads/4) }
-
 // Shards is the number of sockets.
 func (p *Port) Shards() int { return max(len(p.conns), 1) }
 

@@ -15,7 +15,6 @@ import (
 // What an acceptor pays on one core. journal/thousands-of-processes.md has the measurements.
 const (
 	readCost, sendCost = 4 * us, 10 * us
-	handshakeStepCost  = 350 * us // a handshake has two
 
 	pollInterval = 150 * us
 	// A socket holds 16 MiB, and the kernel counts about 2 KiB for a packet.
@@ -64,9 +63,9 @@ func (c *cpu) turn(p *process) time.Duration {
 }
 
 // handshake returns how long a step takes, with its wait for a thread.
-func (c *cpu) handshake(now time.Duration) time.Duration {
+func (c *cpu) handshake(now, cost time.Duration) time.Duration {
 	thread := &c.handshakes[slices.Index(c.handshakes, slices.Min(c.handshakes))]
-	*thread = max(*thread, now) + handshakeStepCost
+	*thread = max(*thread, now) + cost
 	return *thread - now
 }
 

@@ -4,7 +4,7 @@
 // endpoints, 5% loss and Harborline's bookings. It shows what grows with the number of processes. The simulator checks
 // answers far more closely, but has room for only a few.
 //
-//	go run ./verify/fleet -services 400 -replicas 30 -clients 4000 -phases idle,load,restart,blackout
+//	go run ./verify/fleet -services 400 -replicas 30 -clients 4000 -phases start,idle,load,restart,blackout
 //
 // Packets and handshakes cost an acceptor fixed times; see cpu.go. With -timed, its state machine also stands still for
 // the CPU time that each round really took. Without it, a run does not depend on the machine.
@@ -33,23 +33,24 @@ func main() {
 	flag.BoolVar(&s.sole, "sole", false, "send every booking to the first acceptor that serves, as clients do on crowded machines")
 	flag.BoolVar(&s.timed, "timed", true, "measure the state machines' rounds, and charge for them")
 	flag.DurationVar(&s.phase, "for", 6*time.Second, "the length of the phases idle and load, and of an absence")
-	phases := flag.String("phases", "idle,load", "any of idle, load, restart, absence, blackout and release, in order")
-	profile := flag.String("profile", "", "a file for a CPU profile of the phases")
+	flag.DurationVar(&s.handshake, "handshake", 700*us, "the CPU time that one takes an acceptor")
+	phases := flag.String("phases", "start,idle,load", "start, and then any of idle, load, restart, absence, blackout and release, in order")
+	profile := flag.String("profile", "", "a file for a CPU profile of the last phase")
 	flag.Parse()
 
 	runtime.LockOSThread()
 	debug.SetGCPercent(-1) // it collects between events instead, so that no round is charged for the whole fleet's garbage
 	s.collects = true
 	w := newWorld(s)
-	fmt.Print("start: ", w.measure(w.start))
-	if *profile != "" {
-		f, err := os.Create(*profile)
-		must(err)
-		must(pprof.StartCPUProfile(f))
-		defer pprof.StopCPUProfile()
-	}
-	for name := range strings.SplitSeq(*phases, ",") {
-		phase := map[string]func(){"idle": w.idle, "load": w.steady, "restart": w.restart, "absence": w.absence, "blackout": w.blackout, "release": w.release}[name]
+	names := strings.Split(*phases, ",")
+	for i, name := range names {
+		if *profile != "" && i == len(names)-1 {
+			f, err := os.Create(*profile)
+			must(err)
+			must(pprof.StartCPUProfile(f))
+			defer pprof.StopCPUProfile()
+		}
+		phase := map[string]func(){"start": w.start, "idle": w.idle, "load": w.steady, "restart": w.restart, "absence": w.absence, "blackout": w.blackout, "release": w.release}[name]
 		if phase == nil {
 			log.Fatalf("there is no phase %q", name)
 		}

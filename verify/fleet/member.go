@@ -68,7 +68,7 @@ func (m *member) start() {
 	m.boot, m.Acceptor, m.cpu, m.syncing, m.inputs = boot, boot.Acceptor, newCPU(w.cores), false, nil
 	m.roles, m.sessions = map[protocol.Peer]protocol.Role{}, map[protocol.Role]int{}
 	boot.Endpoint.Offload = func(_ time.Duration, work func(), done func(time.Duration)) {
-		m.later(m.cpu.handshake(w.now), func() {
+		m.later(m.cpu.handshake(w.now, w.shape.handshake/2), func() {
 			work()
 			done(m.clock())
 		})

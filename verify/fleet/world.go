@@ -29,7 +29,7 @@ type shape struct {
 	acceptors, cores            int
 	services, replicas, clients int
 	rate                        float64
-	phase                       time.Duration
+	phase, handshake            time.Duration
 	sole, timed, collects       bool
 }
 
@@ -140,9 +140,9 @@ func (w *world) start() {
 	w.launch()
 }
 
-// launch starts a whole fleet of processes within two seconds.
+// launch starts a whole fleet, at 2,000 processes a second.
 func (w *world) launch() {
-	const length = 2 * time.Second
+	length := time.Duration(w.services*w.replicas+w.clients) * 500 * us
 	for i := range w.services * w.replicas {
 		w.within(length, func() { w.addReplica(w.stores[i%w.services]) })
 	}

@@ -1,0 +1,40 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+)
+
+// A refusal is why a listener will not have a session. It follows the header of the goodbye.
+type refusal string
+
+const maxRefusalBytes = 512
+
+func (r refusal) Error() string { return string(r) }
+
+// Refuse is like Close, but the dialer is told why, and waits a while before it dials again.
+func (e *Endpoint) Refuse(p Peer, why error) {
+	if s, text := e.byPeer[p], why.Error(); s != nil {
+		e.end(s, refusal(text[:min(len(text), maxRefusalBytes)]))
+	}
+}
+
+// Refusals has an error for each dial that has no session because its last was refused.
+func (e *Endpoint) Refusals() (all []error) {
+	for _, d := range e.dials {
+		if d.session == nil && d.refusal != "" {
+			all = append(all, fmt.Errorf("%s refused the session: %w", d.serverName, d.refusal))
+		}
+	}
+	return all
+}
+
+// noteRefusal follows the end of each of a dial's sessions.
+func (d *dial) noteRefusal(now time.Duration, r refusal) {
+	if r != "" && r != d.refusal {
+		d.e.cfg.Logger.Error("the session was refused; still trying", "name", d.serverName, "address", d.addr, "error", r)
+	}
+	if d.refusal = r; r != "" {
+		d.retryAt = now + refusedGap
+	}
+}
