@@ -45,6 +45,5 @@ One run each of `hot-keys`, `overload` and `slow-participant`, scaled down to 1,
 
 - Sixteen clients that together offer 600 a second committed 94, before ordering. Each has too few tries in flight for its own bound to matter soon.
 - Sixteen clients whose steps take the same rows in random orders fail 88%. Those are true deadlocks.
-- [Steps can run out of connections](bugs/sql-460-steps-queue-for-a-connection.md) while they queue.
 - Recovery within a second is shown only in the model (`TestTwiceTheLoadOnHotRowsCostsOnlyTheExcess`).
 - A coordinator of `28b0bb78` does not ask in order, so during an upgrade a deadlock of two retries can last 400 ms.

@@ -283,7 +283,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [sql-404](sql-404-safe-updates-stopped-the-service.md) | With sql_safe_updates, a MariaDB service never served | fixed |
 | [sql-405](sql-405-snapshot-isolation-failed-work.md) | With innodb_snapshot_isolation, joined work failed with error 1020 | fixed |
 | [sql-406](sql-406-repeats-of-one-key-were-slow.md) | Many repeats of one committed key were answered one at a time | fixed |
-| [sql-460](sql-460-steps-queue-for-a-connection.md) | Steps that queue for one row can be aborted as busy | open |
+| [sql-460](sql-460-steps-queue-for-a-connection.md) | Steps that queue for one row can be aborted as busy | fixed |
 | [sql-450](sql-450-a-pools-unnamed-setting-is-lost.md) | In Go, a pooled connection's setting is lost if no text names it | fixed |
 | [sql-470](sql-470-an-abort-after-a-change-in-place.md) | An abort undoes a claim or a take that the application has replaced in the same table | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
@@ -33,9 +32,6 @@ func (d *Dialect) CallersWhoWantTheSameRowsAllCommit(t *testing.T) {
 	for name, book := range map[string]func(context.Context, *keelwright.Client) error{"whole": whole, "in steps": inSteps} {
 		for _, processes := range []int{1, callers} {
 			t.Run(fmt.Sprint(name, " from ", processes), func(t *testing.T) {
-				if name == "in steps" && processes > 1 {
-					knownbug.MayFail(t, "sql-460")
-				}
 				db, cluster := d.Database(t), keelwrighttest.New(t)
 				cluster.Serve(db.Store(), "port")
 				other := d.Database(t)

@@ -21,6 +21,8 @@ import (
 // For a credential that has less than an equal share of a limit, what others have beyond their shares does not
 // count. So one that floods makes only itself wait, and its excess goes to the others as its leases end.
 //
+// First calls go in the order of their coming. A short line of them waits for as long as it moves, as callers do who queue for one row.
+//
 // A wait helps with a burst. Under overload it only makes every transaction keep its caller's thread, and its connections at other
 // services, for that much longer, so that those pools fill too. So once calls wait in vain, in a crowd or for long, those of their credential hardly wait for a while.
 // New transactions are then turned away by their priority, which is the same at every service. If each service turned away
@@ -33,12 +35,15 @@ type Headroom struct {
 	mu       sync.Mutex
 	open     int
 	waiting  int
+	moved    time.Time           // when a first call last got room
 	accounts map[string]*account // of the credentials that have work, or are waiting
 }
 
 type account struct {
 	open, waiting int
 	first, later  chan struct{} // each kind of call goes through one at a time, in order
+	since         time.Time     // when the first call came whose turn it is, if there is one
+	wake          chan struct{} // has that call look for room
 
 	firstVain, lastVain time.Time // of the latest run of waits in vain
 
@@ -49,8 +54,9 @@ type account struct {
 }
 
 const (
-	// headroomWait is how long a first call waits. It comes out of the work's lease.
+	// headroomWait is how long a first call waits in a line that is long or stands still, and longestWait in any. They come out of the work's lease.
 	headroomWait = 500 * time.Millisecond
+	longestWait  = keelwright.Lease * 2 / 3
 	headroomPoll = time.Millisecond
 
 	// briefWait is how long any call waits under overload.
@@ -86,21 +92,31 @@ func (h *Headroom) Await(ctx context.Context, info keelwright.WorkInfo) (taken, 
 	if maxWait == 0 {
 		return nil, nil, false
 	}
-	timeout := time.NewTimer(maxWait)
+	came, timeout := time.Now(), time.NewTimer(maxWait)
 	defer timeout.Stop()
 	taken = func() {}
 	var poll <-chan time.Time
+	var wake <-chan struct{}
 	for line := turn; line != nil || !h.admit(a, info.First); {
 		if line == nil {
 			poll = time.After(headroomPoll)
 		}
 		select {
 		case line <- struct{}{}:
-			line, taken = nil, func() { <-turn }
+			if line, taken = nil, func() { <-turn }; info.First {
+				h.setSince(a, came)
+				wake, taken = a.wake, func() { h.setSince(a, time.Time{}); <-turn }
+			}
 			continue
 		case <-poll:
 			continue
+		case <-wake:
+			continue
 		case <-timeout.C:
+			if more := h.furtherWait(came); info.First && turnAway != nil && more > 0 {
+				timeout.Reset(more)
+				continue
+			}
 			h.noteNoRoom(a, turnAway != nil)
 		case <-turnAway:
 		case <-ctx.Done():
@@ -113,6 +129,44 @@ func (h *Headroom) Await(ctx context.Context, info keelwright.WorkInfo) (taken, 
 		taken = func() {}
 	}
 	return taken, sync.OnceFunc(func() { h.change(info.Client, -1, 0) }), true
+}
+
+func (h *Headroom) furtherWait(came time.Time) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.waiting >= crowd {
+		return 0
+	}
+	return min(headroomWait-time.Since(h.moved), longestWait-time.Since(came))
+}
+
+func (h *Headroom) setSince(a *account, since time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	a.since = since
+	if next := h.next(); next != nil {
+		select {
+		case next.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// next returns the account of the oldest first call for which there is room.
+func (h *Headroom) next() (oldest *account) {
+	inUse := -1
+	for _, a := range h.accounts {
+		if a.since.IsZero() || oldest != nil && !a.since.Before(oldest.since) || !h.fits(a, h.open, h.size-h.size/4) {
+			continue
+		}
+		if inUse < 0 {
+			inUse = h.inUse()
+		}
+		if h.fits(a, inUse, h.size-h.size/2) {
+			oldest = a
+		}
+	}
+	return oldest
 }
 
 // patience returns how long a call may wait, or 0 if it is turned away. With the usual time comes a channel that ends the wait early.
@@ -167,6 +221,12 @@ func (h *Headroom) admit(a *account, first bool) bool {
 	defer h.mu.Unlock()
 	if !h.fits(a, h.open, h.size-h.size/4) || first && !h.fits(a, h.inUse(), h.size-h.size/2) {
 		return false
+	}
+	if first {
+		if next := h.next(); next != nil && next.since.Before(a.since) {
+			return false
+		}
+		a.since, h.moved = time.Time{}, time.Now()
 	}
 	a.open++
 	h.open++

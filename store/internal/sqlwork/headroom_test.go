@@ -183,3 +183,33 @@ func TestAStallDoesNotBecomeALastingOverload(t *testing.T) {
 		})
 	}
 }
+
+// Each holds the row for 100 ms, so the ninth in line has to wait longer for a connection than a call does in a line that stands still.
+func TestClientsThatQueueForOneRowAreLetInOneAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inUse atomic.Int64
+		h, row := NewHeadroom(16, headroomWait, func() int { return int(inUse.Load()) }), make(chan bool, 1)
+		var clients sync.WaitGroup
+		for i := range 16 {
+			time.Sleep(time.Microsecond)
+			clients.Go(func() {
+				for range 20 {
+					began := time.Now()
+					taken, leave, ok := h.Await(t.Context(), keelwright.WorkInfo{Client: fmt.Sprint(i), First: true})
+					if waited := time.Since(began); !ok || waited > time.Second {
+						t.Errorf("client %d waited %v, and got %v", i, waited, ok)
+						return
+					}
+					inUse.Add(1)
+					taken()
+					row <- true
+					time.Sleep(100 * time.Millisecond)
+					<-row
+					inUse.Add(-1)
+					leave()
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
