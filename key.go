@@ -18,7 +18,7 @@ import (
 const MaxKeyBytes = 256
 
 // Key gives the work an idempotency key, which is claimed in one service's store as part of the
-// transaction. Within the cluster's retention at most one try with that key commits, whichever
+// transaction. Within that service's [WithKeyRetention] at most one try with that key commits, whichever
 // process or client makes it. Every other applies nothing, and returns the first one's [Result].
 // A client of another name gets [ErrUnknown] in place of that, unless the service has [WithSharedKeys].
 //

@@ -72,7 +72,7 @@ type Work interface {
 	Discard()
 }
 
-// A ClaimKey names something that a store keeps for the cluster's retention: an idempotency key, or a
+// A ClaimKey names something that a store keeps until [WorkStore.ExpireClaims] drops it: an idempotency key, or a
 // part's result. It is a hash, which covers the service's name.
 type ClaimKey [32]byte
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 func residentEpochs(db *DB) int {
@@ -78,7 +79,7 @@ func TestTheFenceIsBoundedInMemoryWhileFloorsDoNotRise(t *testing.T) {
 	check(t, errors.Join(db.Forget(ctx, []keelwright.Epoch{{Number: epochs - 1}}), db.flush()))
 	for _, want := range []error{nil, nil, keelwright.ErrForgotten} { // a minute passes each time
 		db.age.since = time.Now().Add(-ageStep)
-		check(t, errors.Join(db.ExpireClaims(ctx, ageStep), db.flush()))
+		check(t, errors.Join(db.ExpireClaims(steps.Retentions{Cluster: ageStep, Keys: time.Hour}.Attach(ctx)), db.flush()))
 		if err := db.Confirm(ctx, part(straggler)); !errors.Is(err, want) {
 			t.Fatalf("below the floor, Confirm = %v, want %v", err, want)
 		}

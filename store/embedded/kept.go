@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // What [keelwright.Work.Claim] keeps are rows of a service whose name no other can have. A row's count
@@ -30,9 +31,10 @@ const (
 // aging is the state of ExpireClaims.
 type aging struct {
 	sync.Mutex
-	row     *row      // pinned, and guarded by db.mu
-	since   time.Time // the age has yet to count the time from here on
-	sweptAt int64
+	row   *row      // pinned, and guarded by db.mu
+	since time.Time // the age has yet to count the time from here on
+
+	sweptAt, droppedAt int64 // the ages at which old claims and old receipts last went
 }
 
 var keptPrefix = string(appendRowName(nil, keptService, ""))
@@ -82,13 +84,20 @@ func (db *DB) ExpireClaims(ctx context.Context, retention time.Duration) error {
 		}
 		return err
 	})
-	if a.since = now; err != nil || age < a.sweptAt+retention.Milliseconds()/sweepsPerRetention {
+	if a.since = now; err != nil {
 		return err
 	}
-	before := age - (retention + ageStep).Milliseconds() - 1
-	if err := db.dropOldFence(before); err != nil {
-		return err
+	expiredBy := func(retention time.Duration) int64 { return age - (retention + ageStep).Milliseconds() - 1 }
+	if receipts := steps.RetentionsOf(ctx, retention).Cluster; age >= a.droppedAt+receipts.Milliseconds()/sweepsPerRetention {
+		if err := db.dropOldFence(expiredBy(receipts)); err != nil {
+			return err
+		}
+		a.droppedAt = age
 	}
+	if age < a.sweptAt+retention.Milliseconds()/sweepsPerRetention {
+		return nil
+	}
+	before := expiredBy(retention)
 	for from := []byte(nil); before >= 0; {
 		var keys []string
 		if keys, from, err = db.keptBefore(from, before); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 func TestClaimsExpireByRunningTimeFromTheirCommit(t *testing.T) {
@@ -41,7 +42,7 @@ func TestClaimsExpireByRunningTimeFromTheirCommit(t *testing.T) {
 		for range minutes {
 			check(t, db.flush())
 			db.age.since = time.Now().Add(-each)
-			check(t, db.ExpireClaims(t.Context(), retention))
+			check(t, db.ExpireClaims(steps.Retentions{Cluster: time.Minute, Keys: retention}.Attach(t.Context())))
 			check(t, db.Sync(t.Context()))
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
 			db = open(t, fs, nil)

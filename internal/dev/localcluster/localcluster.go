@@ -31,6 +31,7 @@ type Config struct {
 	Size         int           // of a group; 0 is 3, or whatever it is in Dir
 	Services     []string      // each is issued a profile unless it has one
 	VoteDeadline time.Duration // for a new cluster; 0 is the default
+	Retention    time.Duration // likewise
 }
 
 // A Cluster is a running local cluster. Its methods are for one goroutine at a time.
@@ -91,7 +92,7 @@ func create(cfg Config) (*config.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return provision.Create(provision.Folder(cfg.Dir), addresses, config.ServerSettings{Services: cfg.Services, VoteDeadline: cfg.VoteDeadline})
+	return provision.Create(provision.Folder(cfg.Dir), addresses, config.ServerSettings{Services: cfg.Services, VoteDeadline: cfg.VoteDeadline, Retention: cfg.Retention})
 }
 
 func (c *Cluster) start(ctx context.Context) error {

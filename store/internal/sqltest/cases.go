@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	kept "github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 	"github.com/keelwright/keelwright/store/storetest"
 )
@@ -350,14 +351,25 @@ func (db *Database) Escrow(store keelwright.Store) {
 	book(7, keelwright.ErrDeclined)
 }
 
-// WantReceiptToExpire is for a commit whose row has left the fence.
+// WantReceiptToExpire is for a commit whose row has left the fence. A key must outlast it.
 func WantReceiptToExpire(t *testing.T, store keelwright.WorkStore, part keelwright.Part) {
 	t.Helper()
 	for range 3 {
-		Check(t, errors.Join(store.ExpireClaims(t.Context(), time.Hour), store.Confirm(t.Context(), part)))
+		Check(t, errors.Join(store.ExpireClaims(kept.Retentions{Cluster: time.Hour, Keys: time.Hour}.Attach(t.Context())), store.Confirm(t.Context(), part)))
 	}
-	Check(t, store.ExpireClaims(t.Context(), 0))
+	work, keyed := beginWork(t, store, 1, "desk"), Request(1, "")
+	keyed.Tx[0]++ // a series that has no floor
+	_, _, err := work.Claim(t.Context(), keelwright.ClaimKey{1}, nil)
+	Check(t, errors.Join(err, work.Prepare(t.Context(), keyed), store.Commit(t.Context(), keyed.Part)))
+	for range 3 {
+		Check(t, store.ExpireClaims(kept.Retentions{Keys: time.Hour}.Attach(t.Context())))
+	}
 	if err := store.Confirm(t.Context(), part); !errors.Is(err, keelwright.ErrForgotten) {
 		t.Fatalf("after the retention, Confirm = %v", err)
+	}
+	work = beginWork(t, store, 2, "desk")
+	defer work.Discard()
+	if _, taken, err := work.Claim(t.Context(), keelwright.ClaimKey{1}, nil); !taken {
+		t.Fatalf("the key went with the receipt: %v", err)
 	}
 }

@@ -138,7 +138,7 @@ func (w *work) release() {
 }
 
 var claimStatements = sqlwork.ClaimStatements{
-	Stamp:  `UPDATE keelwright_claim SET stamp = %d WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp IS NULL LIMIT %d))`,
+	Stamp:  `UPDATE keelwright_claim SET stamp = %s WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp IS NULL LIMIT %d))`,
 	Delete: `DELETE FROM keelwright_claim WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp < %d LIMIT %d))`,
 }
 

@@ -1,0 +1,55 @@
+package sdk_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/store/embedded"
+)
+
+// An aging store has no receipts once it is old, as after the cluster's retention. A real one takes minutes to drop them.
+type aging struct {
+	*embedded.DB
+	old atomic.Bool
+}
+
+func (a *aging) Confirm(ctx context.Context, part keelwright.Part) error {
+	if a.old.Load() {
+		return keelwright.ErrForgotten
+	}
+	return a.DB.Confirm(ctx, part)
+}
+
+func TestARetryIsAnsweredAfterTheAcceptorsHaveForgottenTheOutcome(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	dir := t.TempDir()
+	c := must(localcluster.Start(ctx, localcluster.Config{Binary: must(localcluster.Build(dir)), Dir: dir + "/cluster", Services: []string{"yard"}, Retention: time.Second}))
+	defer c.Stop()
+	db := must(embedded.Open(dir+"/yard", counter))
+	defer db.Close()
+	store := &aging{DB: db}
+	service := must(keelwright.Start(ctx, c.Service("yard"), store))
+	defer service.Close()
+	check(c.Await(ctx, "yard"))
+	client := must(keelwright.Dial(ctx, c.Client()))
+	defer client.Close()
+
+	ops := []keelwright.Op{{Service: "yard", Payload: []byte("slot")}}
+	first := must(client.Exec(ctx, ops, keelwright.Key("yard", "order-1")))
+	for must(client.Lookup(ctx, first.ID)) != keelwright.Expired {
+		time.Sleep(200 * time.Millisecond)
+	}
+	store.old.Store(true)
+	if again, err := client.Exec(ctx, ops, keelwright.Key("yard", "order-1")); err != nil || !again.Repeated || again.ID != first.ID || string(again.Values["yard"]) != "1" {
+		t.Errorf("Exec = %+v, %v, want a repeat of %+v", again, err, first)
+	}
+	if fetched, err := client.Await(ctx, first.ID, "yard"); err != nil || string(fetched.Values["yard"]) != "1" {
+		t.Errorf("Await = %+v, %v, want %+v", fetched, err, first)
+	}
+}
