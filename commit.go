@@ -21,6 +21,10 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 	if c.conn.Full() { // before the id is made, which is most of a refusal's cost
 		return ID{}, noTurn()
 	}
+	if slots := slotsOf(ops); slots != nil {
+		done, err := c.tryUntilDone(ctx, &plan{ops: own, slots: slots, noResults: true})
+		return done.ID, err
+	}
 	c.conn.Retries.Earn()
 	avoid := sdk.NoGroup
 	for try := uint8(0); ; try++ {

@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -44,7 +45,12 @@ func (p *plan) checkKey() error {
 // firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
 // there has been none, it returns their error. It waits while another try has the key reserved.
 func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
-	reply, err := c.askAboutKey(ctx, p)
+	var reply steps.Reply
+	var err error
+	for again := true; again; again = err == nil && reply.Failure != nil && c.follow(ctx, p, *reply.Failure) {
+		c.locateKey(ctx, p)
+		reply, err = c.askAboutKey(ctx, p.keyService, p.key, shard.None)
+	}
 	switch why := reply.Failure; {
 	case err != nil:
 		return commit{}, &UnknownError{Err: err}
@@ -53,16 +59,16 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	case why != nil: // even "no such service", which an acceptor also says if it has lost its disk while the service is away
 		return commit{}, &UnknownError{Err: errors.New(newStepError(why).Error())}
 	case reply.Found:
-		return readKept(reply.Value)
+		return c.recall(ctx, p, reply.Value)
 	}
 	return commit{}, failure
 }
 
 // askAboutKey gives a store that fails a second in which to mend. The question changes nothing, so it may be repeated.
-func (c *Client) askAboutKey(ctx context.Context, p *plan) (steps.Reply, error) {
+func (c *Client) askAboutKey(ctx context.Context, service, key string, slot shard.Slot) (steps.Reply, error) {
 	for began := time.Now(); ; {
 		reply, err := c.conn.Request(ctx, steps.Outgoing{
-			Service: p.keyService, MaxWait: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)},
+			Service: service, MaxWait: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Slot: slot, Data: []byte(key)},
 		})
 		if err != nil || reply.Failure == nil || reply.Failure.Cause != protocol.Failed || time.Since(began) >= flow.OutageAfter {
 			return reply, err

@@ -31,6 +31,8 @@ func (s *Service) Enlist(ctx context.Context) (context.Context, *Call, error) {
 		return nil, nil, fmt.Errorf("%w: a store's own handler must use the transaction that it is given", ErrInvalid)
 	case scope.call != nil && scope.call.host == s.host:
 		return scope.call.ctx, scope.call, nil
+	case s.host.IsShard():
+		return nil, nil, fmt.Errorf("%w: this database is one shard of its service, and may not own the rows: reach the service by a step or a joined call, with By", ErrInvalid)
 	}
 	e := scope.enlistment(s)
 	if e == nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // This file is not part of the API. It converts between the types that a [Store] is written against and the
@@ -23,6 +24,7 @@ func participantConfig(store Store, trace Trace) sdk.ParticipantConfig {
 	if s, ok := store.(WorkStore); ok {
 		cfg.Work = workAdapter{s}
 	}
+	cfg.Shards, _ = store.(shard.Store)
 	if trace.Vote != nil {
 		cfg.OnVote = func(part protocol.Part, prepared bool) { trace.Vote(publicPart(part), prepared) }
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/wire"
 )
@@ -23,6 +24,7 @@ const (
 type Op struct {
 	Service string
 	Payload []byte
+	By      string // chooses the shard, if the service has any; see [By]
 }
 
 // A Transaction is a set of operations with an [ID], made by [Client.Begin]. Submitting it any
@@ -51,11 +53,11 @@ const (
 func (t *Transaction) ID() ID { return t.submit.ID.Bytes() }
 
 // Ops returns the transaction's operations. Their payloads must not be changed. Those of
-// [Client.Run] have none, since the work was sent before.
+// [Client.Run] have none, since the work was sent before. One for a service with shards names its shard.
 func (t *Transaction) Ops() []Op {
 	ops := make([]Op, len(t.submit.Ops))
 	for i, op := range t.submit.Ops {
-		if ops[i] = Op(op); t.submit.Replicas != nil {
+		if ops[i] = (Op{Service: op.Service, Payload: op.Payload}); t.submit.Replicas != nil {
 			in, _ := steps.DecodeInstruction(op.Payload) // one that is malformed has no payload
 			ops[i].Payload = in.Payload
 		}
@@ -117,7 +119,10 @@ func copyOps(ops []Op) ([]protocol.Op, error) {
 		if err := pki.CheckServiceName(op.Service); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		own[i], size = protocol.Op(op), size+len(op.Payload)
+		own[i], size = protocol.Op{Service: op.Service, Payload: op.Payload}, size+len(op.Payload)
+		if op.By != "" { // two operations for one service are refused, even if their keys are in different shards for now
+			own[i].Service = shard.Service(op.Service)
+		}
 	}
 	if err := protocol.CheckOps(own); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
+	"github.com/keelwright/keelwright/internal/agent/stream"
 )
 
 const (
@@ -31,7 +32,7 @@ func newTransactions(client *keelwright.Client) *transactions {
 func (s *transactions) Begin(ctx context.Context, req *pb.BeginRequest) (*pb.BeginResponse, error) {
 	ops := make([]keelwright.Op, len(req.Ops))
 	for i, op := range req.Ops {
-		ops[i] = keelwright.Op{Service: op.Service, Payload: op.GetPayload()}
+		ops[i] = stream.OpFor(op.Service, op.GetPayload())
 		if text := op.GetText(); text != "" {
 			ops[i].Payload = []byte(text)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -40,9 +41,13 @@ func (Declined) Is(target error) bool { return target == ErrDeclined }
 
 // WhyNot turns the result of [Store.Prepare] into the reason for a "no", or nil for "prepared".
 func WhyNot(err error) *protocol.Why {
-	switch {
+	switch redirect, redirected := errors.AsType[*shard.Redirect](err); {
 	case err == nil:
 		return nil
+	case redirected:
+		return &protocol.Why{Cause: protocol.Abandoned, Reason: redirect.Error()}
+	case err == shard.ErrNoKey: // the caller's mistake, which must not count against the service
+		return &protocol.Why{Cause: protocol.Invalid, Reason: err.Error()}
 	case errors.Is(err, ErrForgotten):
 		return &protocol.Why{Cause: protocol.Stale}
 	case errors.Is(err, ErrVetoed):

@@ -19,6 +19,7 @@ import (
 type Host struct {
 	Services []string // those in the credential
 	Keyring  *config.Keyring
+	Routes   Routes // for the calls that its handlers make
 
 	p       *Participant
 	store   WorkStore   // nil if the participant's store is not one
@@ -83,6 +84,7 @@ func (h *Host) respond(route steps.Route, reply []byte) {
 // handle is a [steps.Handler].
 func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *protocol.Span, route steps.Route) {
 	key.Client = clientName(key.Client)
+	h.p.noteTenure()
 	switch {
 	case r.Kind == steps.Await || r.Kind == steps.Fetch:
 		h.query(key, r, route)
@@ -98,7 +100,7 @@ func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *pro
 			j := h.p.newJob(requestJob, protocol.Part{})
 			j.ctx.Context = withSpan(entered.Work.Context(), span)
 			info := WorkInfo{Name: key.Name, Client: key.Client, Priority: r.Priority, First: r.First}
-			j.hosted = h.p.cfg.NewStep(h, Step{Entered: entered, Service: key.Service, Info: info, Kind: r.Kind, Data: r.Data})
+			j.hosted = h.p.cfg.NewStep(h, Step{Entered: entered, Service: key.Service, Info: info, Kind: r.Kind, Slot: r.Slot, Data: r.Data})
 		case err != steps.ErrRepeated:
 			h.machine.Respond(route, steps.Failed(steps.WhyNot(key.Service, err)))
 		case reply != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -34,6 +35,7 @@ type Step struct {
 	Service string
 	Info    WorkInfo
 	Kind    steps.Kind
+	Slot    shard.Slot
 	Data    []byte
 
 	result ResultSlot
@@ -53,6 +55,12 @@ func (x *Step) Execute(ctx context.Context, h *Host, began func(Work)) (reply st
 		}
 		if began(work); x.Kind == steps.Reserve {
 			reply.Value, reply.Found, err = h.reserve(ctx, work, x.Service, string(x.Data), x.Info.Client)
+			return err
+		}
+		if x.Slot == shard.Control {
+			reply.Value, err = h.p.sharding.obey(ctx, w, work, x.Info.Client, x.Data)
+			return err
+		} else if err := h.p.sharding.fence(ctx, work, x.Slot); err != nil {
 			return err
 		}
 		err = h.store.Call(ctx, work, Request{Part: protocol.Part{Service: x.Service}, Payload: x.Data, Priority: x.Info.Priority, Result: &x.result})

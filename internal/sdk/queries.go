@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -15,25 +16,37 @@ func (h *Host) query(key steps.Key, r steps.Request, route steps.Route) {
 	switch q := h.queries.Start(h.now(), key, r, route); {
 	case q == nil:
 	case r.Kind == steps.Check:
-		h.spawn(func() { h.check(q, key.Service, string(r.Data)) })
+		h.spawn(func() { h.check(q, key.Service, string(r.Data), r.Slot) })
 	case h.queries.Await(q):
 		h.spawn(h.poll)
 	}
 }
 
 // check answers whether a key has been committed, unless a try has it reserved.
-func (h *Host) check(q *steps.Query, service, key string) {
-	reply, err := h.read(q.Client, service, func(ctx context.Context, work Work) ([]byte, bool, error) {
-		return h.reserve(ctx, work, service, key, q.Client)
-	})
+func (h *Host) check(q *steps.Query, service, key string, slot shard.Slot) {
+	reply, err := h.lookUp(q.Client, service, key, slot)
 	switch route := h.queries.End(q); {
 	case err == nil:
 		h.respond(route, reply.Encode())
+	case errors.As(err, new(*shard.Redirect)):
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: service, Reason: WhyNot(err).Reason}))
 	case errors.Is(err, errAnothersKey): // which asking again would not mend
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: service, Reason: err.Error()}))
 	case !errors.Is(err, ErrConflict) && !errors.Is(err, ErrNoRoom): // those pass, and the client repeats a question that has no answer
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}))
 	}
+}
+
+func (h *Host) lookUp(client, service, key string, slot shard.Slot) (steps.Reply, error) {
+	if slot == shard.Control {
+		return h.tellTable()
+	}
+	return h.read(client, service, func(ctx context.Context, work Work) ([]byte, bool, error) {
+		if slot == shard.Earlier {
+			return h.recall(ctx, work, service, key, client)
+		}
+		return h.reserve(ctx, work, service, key, client)
+	})
 }
 
 // read looks at claims in work that it then discards. With the lowest priority it makes nobody fail.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // The formats, in which text is a uvarint length and that many bytes, a list is a uvarint count and
@@ -18,6 +19,7 @@ import (
 //	instruction  flags(1) [name(16) opening(8) calls(uvarint)] [key(text) record(text)] payload...
 //	record       whole(1) list of services(text), list of name(text) value(text)
 //
+// A request or an instruction that has a slot begins with a zero byte and slot(2), which a release without shards refuses.
 // Records are kept in stores, so their format must stay readable.
 const (
 	flagFailed = 1 << iota
@@ -28,6 +30,8 @@ const (
 	flagOpening
 	flagKey
 	flagFirst
+
+	flagNoResult = flagFailed // which no instruction has
 )
 
 // ErrMalformed means that bytes are not what they should be the encoding of.
@@ -44,9 +48,25 @@ func appendText[T string | []byte](b []byte, text T) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
 }
 
+func appendSlot(b []byte, slot shard.Slot) []byte {
+	if slot == shard.None {
+		return b
+	}
+	return binary.BigEndian.AppendUint16(append(b, 0), uint16(slot))
+}
+
+func (d *decoder) slot() shard.Slot {
+	if len(d.rest) == 0 || d.rest[0] != 0 {
+		return shard.None
+	}
+	slot := shard.Slot(binary.BigEndian.Uint16(d.fixed(3)[1:]))
+	d.require(slot != shard.None)
+	return slot
+}
+
 // Encode returns the request's bytes.
 func (r Request) Encode() []byte {
-	b := append(append(make([]byte, 0, 34+len(r.Data)), byte(r.Kind), flag(flagFirst, r.First)), r.Name[:]...)
+	b := append(append(appendSlot(make([]byte, 0, 37+len(r.Data)), r.Slot), byte(r.Kind), flag(flagFirst, r.First)), r.Name[:]...)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, r.Priority), uint64(r.After))
 	return append(b, r.Data...)
 }
@@ -54,7 +74,7 @@ func (r Request) Encode() []byte {
 // DecodeRequest is the inverse of [Request.Encode]. Like the other decoders, it does not copy.
 func DecodeRequest(b []byte) (Request, error) {
 	d := decoder{rest: b}
-	r := Request{Kind: Kind(d.byte()), First: d.byte()&flagFirst != 0, Name: Name(d.fixed(16)), Priority: d.uint64(), After: Opening(d.uint64())}
+	r := Request{Slot: d.slot(), Kind: Kind(d.byte()), First: d.byte()&flagFirst != 0, Name: Name(d.fixed(16)), Priority: d.uint64(), After: Opening(d.uint64())}
 	d.require(r.Kind >= Step && r.Kind <= Fetch)
 	d.require(r.Kind != Await && r.Kind != Fetch || len(d.rest) == len(protocol.ID{}.Bytes()))
 	r.Data = d.rest
@@ -98,8 +118,8 @@ func DecodeReply(b []byte) (Reply, error) {
 
 // Encode returns the instruction's bytes.
 func (in Instruction) Encode() []byte {
-	b := make([]byte, 1, 32+len(in.Key)+len(in.Record)+len(in.Payload))
-	b[0] = flag(flagWhole, in.Whole) | flag(flagOpening, in.Opening != 0) | flag(flagKey, in.Key != "")
+	b := appendSlot(make([]byte, 0, 35+len(in.Key)+len(in.Record)+len(in.Payload)), in.Slot)
+	b = append(b, flag(flagWhole, in.Whole)|flag(flagOpening, in.Opening != 0)|flag(flagKey, in.Key != "")|flag(flagNoResult, in.NoResult))
 	if in.Opening != 0 {
 		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(append(b, in.Name[:]...), uint64(in.Opening)), uint64(in.Calls))
 	}
@@ -112,8 +132,8 @@ func (in Instruction) Encode() []byte {
 // DecodeInstruction is the inverse of [Instruction.Encode].
 func DecodeInstruction(b []byte) (Instruction, error) {
 	d := decoder{rest: b}
-	flags := d.byte()
-	in := Instruction{Whole: flags&flagWhole != 0}
+	slot, flags := d.slot(), d.byte()
+	in := Instruction{Whole: flags&flagWhole != 0, Slot: slot, NoResult: flags&flagNoResult != 0}
 	if flags&flagOpening != 0 {
 		in.Name, in.Opening, in.Calls = Name(d.fixed(16)), Opening(d.uint64()), d.count()
 	}
@@ -128,10 +148,10 @@ func DecodeInstruction(b []byte) (Instruction, error) {
 // KeyIn returns the idempotency key in an instruction's bytes, or nil. It allocates nothing for a
 // well-formed instruction, since an acceptor calls it for each part of a transaction.
 func KeyIn(instruction []byte) []byte {
-	if len(instruction) == 0 || instruction[0]&flagKey == 0 {
+	d := decoder{rest: instruction}
+	if d.slot(); len(d.rest) == 0 || d.rest[0]&flagKey == 0 {
 		return nil
 	}
-	d := decoder{rest: instruction}
 	if d.byte()&flagOpening != 0 {
 		d.fixed(len(Name{}))
 		d.uint64()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // A Draft is the transaction that ends a try: one instruction for each service.
@@ -41,6 +42,13 @@ func (d *Draft) index(service string) int {
 
 // Services returns the transaction's services, in the order of its operations.
 func (d *Draft) Services() []string { return d.services }
+
+// Place gives the whole operations their slots, if they have any, and says whether their results are wanted.
+func (d *Draft) Place(slots []shard.Slot, results bool) {
+	for i, slot := range slots {
+		d.instructions[i].Slot, d.instructions[i].NoResult = slot, !results
+	}
+}
 
 // SetKey has the service that has reserved a key keep a record under it.
 func (d *Draft) SetKey(service, key string, record Record) {

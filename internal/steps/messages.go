@@ -1,6 +1,9 @@
 package steps
 
-import "github.com/keelwright/keelwright/internal/protocol"
+import (
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
+)
 
 // A Name is the random name of one try's work, at every service. It is not a transaction id.
 type Name [16]byte
@@ -38,8 +41,9 @@ type Request struct {
 	Kind     Kind
 	Name     Name
 	Priority uint64
-	First    bool    // the try has made no other call
-	After    Opening // if not 0, the call builds on earlier ones and must not run without them
+	First    bool       // the try has made no other call
+	After    Opening    // if not 0, the call builds on earlier ones and must not run without them
+	Slot     shard.Slot // of the caller's key, if it gave one
 	Data     []byte
 }
 
@@ -61,8 +65,10 @@ type Instruction struct {
 	Calls   uint32
 
 	// Whole has the service run its handler on Payload first, and keep the result.
-	Whole   bool
-	Payload []byte
+	Whole    bool
+	Payload  []byte
+	Slot     shard.Slot // of the caller's key for that, if it gave one
+	NoResult bool       // the result need not be kept
 
 	// Key, if not empty, was reserved in the work. The service keeps the id and the Record under it.
 	Key    string

@@ -33,6 +33,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 const (
@@ -73,9 +74,10 @@ func Begin(work [16]byte, priority uint64, first bool) Chain {
 	return chain
 }
 
-// Sign returns a ticket for one call.
+// Sign returns a ticket for one call. The service may be a [shard.Address].
 func (c Chain) Sign(keyring *config.Keyring, service, request string) (string, error) {
-	if err := pki.CheckServiceName(service); err != nil {
+	name, _ := shard.SplitAddress(service)
+	if err := pki.CheckServiceName(name); err != nil {
 		return "", err
 	}
 	certificate, key := keyring.Signer()
@@ -113,8 +115,9 @@ type Call struct {
 	First    bool   // the client had made no other call, and this is its own
 	Client   string // the name in the client's credential
 	Service  string
-	Nonce    uint64 // never 0
-	Chain    Chain  // for the calls that the service makes in turn
+	Slot     shard.Slot // of the caller's key, if it gave one
+	Nonce    uint64     // never 0
+	Chain    Chain      // for the calls that the service makes in turn
 
 	issued int64 // the last link
 	// covered is what the last signature covers. It stands for the ticket, since anybody can turn one ECDSA signature into another.
@@ -175,7 +178,7 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 			return Call{}, errors.New("its signature is wrong")
 		case client.Role != pki.RoleClient:
 			return Call{}, fmt.Errorf("it was begun by %s, which is not a client", by.credential.Holder)
-		case depth > 0 && (by.Role != pki.RoleService || !slices.Contains(by.Services, call.Service)):
+		case depth > 0 && (by.Role != pki.RoleService || !serves(by.Services, call.Service)):
 			return Call{}, fmt.Errorf("it was passed on by %s, but had been given to %s", by.credential.Holder, call.Service)
 		case len(client.Services) > 0 && !slices.Contains(client.Services, l.service):
 			return Call{}, fmt.Errorf("the client %s may not address %s", client.Name, l.service)
@@ -183,7 +186,7 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 			return Call{}, fmt.Errorf("it is old, or the clocks of the two machines differ: by this one, it was signed %v away from now", skew.Round(time.Second))
 		}
 		call.Client, call.Service, call.Nonce, call.First = client.Name, l.service, l.Nonce, h.First && depth == 0
-		call.covered = covered
+		call.Slot, call.covered = l.slot, covered
 	}
 	if l.Nonce != nonceOf(h.Secret) {
 		return Call{}, errors.New("it is only the beginning of another ticket")
@@ -194,9 +197,15 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 	return call, nil
 }
 
+func serves(names []string, service string) bool {
+	_, ok := shard.Among(names, service)
+	return ok
+}
+
 type link struct {
 	linkHead
 	service     string
+	slot        shard.Slot
 	certificate []byte
 }
 
@@ -207,7 +216,7 @@ func readLink(b *bytes.Buffer) (l link, _ error) {
 	if binary.Read(b, binary.BigEndian, &l.linkHead) != nil || binary.Read(b, binary.BigEndian, &serviceBytes) != nil {
 		return l, errMalformed
 	}
-	l.service = string(b.Next(int(serviceBytes)))
+	l.service, l.slot = shard.SplitAddress(string(b.Next(int(serviceBytes))))
 	if binary.Read(b, binary.BigEndian, &certificateBytes) != nil || l.Nonce == 0 || int64(b.Len()) < int64(certificateBytes) {
 		return l, errMalformed
 	}

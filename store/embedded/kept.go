@@ -127,7 +127,7 @@ func (db *DB) keptBefore(from []byte, before int64) (keys []string, next []byte,
 				next = bytes.Clone(key)
 				break
 			}
-			if string(key) != ageKey && value.varint() <= before {
+			if len(key) == len(keelwright.ClaimKey{}) && value.varint() <= before {
 				keys = append(keys, string(key))
 			}
 		}

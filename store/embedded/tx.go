@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // MaxTxBytes bounds the keys, values and ledger entries of one Tx, taken together.
@@ -37,6 +38,8 @@ type Tx struct {
 	saved    bool // a checkpoint lists it as held
 	inCall   bool // a method is running, though it may have let go of db.mu
 	evicted  bool
+	local    bool         // it is an Update of a shard, which may not be served yet
+	slots    []shard.Slot // that it may use, if the store is a shard
 
 	// Most parts have one claim and at most one entry, and then all of this is one allocation.
 	firstClaim claim
@@ -115,6 +118,11 @@ func (tx *Tx) Record(data []byte) {
 
 // with claims the key, and calls f under db.mu with the row's committed state loaded.
 func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
+	if tx.local || tx.db.isShard.Load() {
+		if err := tx.checkSlot(key); err != nil {
+			return err
+		}
+	}
 	return tx.withRow(tx.part.Service, key, m, f)
 }
 

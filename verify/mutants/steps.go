@@ -33,7 +33,7 @@ var stepsBugs = []bug{
 		{api, "err != nil && p.keyed && ", "false && "},
 	}},
 	{"result-of-a-second-run", "A repeated prepare sends the result of a run that was discarded.", []edit{
-		{sdk, "case unsure == nil && record.State != protocol.PartVetoed:\n\t\treturn \"\", nil", "case unsure == nil && record.State != protocol.PartVetoed:\nreturn hasResult + \"another\", nil"},
+		{sdk, "return \"\", h.unlessRepeated(ctx, req.Part, err)", "return hasResult + \"another\", h.unlessRepeated(ctx, req.Part, err)"},
 	}},
 	{"claim-takes-no-lock", "The embedded store lets two works claim one key.", []edit{
 		{store, "tx.withRow(keptService, string(key[:]), exclusive,", "tx.withRow(keptService, string(key[:]), shared,"},

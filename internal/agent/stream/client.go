@@ -53,7 +53,7 @@ func (c *connection) transact(r *Request) *Error {
 func (c *connection) carryOut(ctx context.Context, r *Request) *Message {
 	ops := make([]keelwright.Op, len(r.Ops))
 	for i, op := range r.Ops {
-		ops[i] = keelwright.Op(op)
+		ops[i] = OpFor(op.Service, op.Payload)
 	}
 	var opts []keelwright.TxOption
 	if r.Key != nil {

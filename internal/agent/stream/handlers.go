@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 const (
@@ -26,8 +28,9 @@ func (c *connection) offer(r *Request) *Error {
 	if c.Service == nil {
 		return malformed("this agent has no handlers: start it with --service and --postgres")
 	}
-	for _, service := range r.Services {
-		if own := c.Service.Services(); !slices.Contains(own, service) {
+	for i, service := range r.Services {
+		own, served := c.Service.Services(), false
+		if r.Services[i], served = shard.Among(own, service); !served {
 			return malformed("the agent's profile is for %q, and not for %.80q", own, service)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/propagation"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // joinLimit is how long the agent remembers a joined request. The lease frees its locks long before, but
@@ -35,7 +36,7 @@ func (c *connection) join(r *Request) *Error {
 			return
 		}
 		s := c.scopes.add(ctx, c, joinedRequest, c.enlist(ctx))
-		c.reply(r, &Message{Scope: s.token, Loan: call.Work().(*work).loanNumber(), Service: call.Service(), Client: keelwright.ClientName(ctx)})
+		c.reply(r, &Message{Scope: s.token, Loan: call.Work().(*work).loanNumber(), Service: shard.Service(call.Service()), Client: keelwright.ClientName(ctx)})
 		end := c.await(s, limit.Done())
 		receipts, _ := call.End(end.err) // they carry any error to the caller
 		if end.request != nil {
@@ -69,7 +70,8 @@ func refusal(err error) *Message {
 // An outgoing is an HTTP call that the library is making.
 type outgoing struct {
 	service string
-	tries   int
+	route   *propagation.Route
+	ticket  string
 	done    func(keelwright.Receipts, error) // nil once it has been called
 }
 
@@ -82,16 +84,26 @@ func (s *scope) call(r *pending) *Message {
 		return &Message{Error: malformed("a handler of payloads cannot call further services")}
 	}
 	caller := keelwright.From(s.ctx)
+	op := OpFor(r.Service, nil)
+	r.Service = op.Service
+	route := propagation.NewRoute(keelwright.By(s.ctx, op.By), caller, r.Service)
 	done := caller.Calling()
-	ticket, err := caller.Ticket(r.Service, r.Request.Request)
+	ticket, err := route.Ticket(r.Request.Request)
 	if err != nil {
 		done(nil, err)
 		return &Message{Error: callError(r.Service, err)}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.calls = append(s.calls, &outgoing{service: r.Service, done: done})
-	return &Message{Call: uint64(len(s.calls)), Headers: map[string]string{propagation.TicketHeader: ticket, propagation.WorkHeader: propagation.Work(caller)}}
+	o := &outgoing{service: r.Service, route: route, ticket: ticket, done: done}
+	s.calls = append(s.calls, o)
+	return &Message{Call: uint64(len(s.calls)), Headers: o.headers()}
+}
+
+func (o *outgoing) headers() map[string]string {
+	headers := map[string]string{}
+	o.route.SetHeaders(o.ticket, func(name, value string) { headers[name] = value })
+	return headers
 }
 
 // called takes what came of sending a call.
@@ -103,8 +115,8 @@ func (s *scope) called(r *pending) *Message {
 	}
 	o := s.calls[r.Call-1]
 	reply := propagation.Reply{Receipts: r.Receipts, Refusal: propagation.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
-	if o.tries++; reply.Receipts == "" && reply.Refusal == propagation.Elsewhere && o.tries < propagation.MaxTries {
-		return &Message{Again: true}
+	if o.route.Again(reply) {
+		return &Message{Again: true, Headers: o.headers()}
 	}
 	receipts, err := reply.Outcome(o.service)
 	o.done(receipts, err)

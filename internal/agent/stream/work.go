@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/store/postgres"
 )
 
@@ -44,7 +45,7 @@ func (s *store) Begin(ctx context.Context, service string, info keelwright.WorkI
 
 func (s *store) begin(ctx context.Context, service string, info keelwright.WorkInfo) (_ *work, err error) {
 	w := new(work)
-	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil && !info.OnlyReadsClaims {
+	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil && !info.OnlyReadsClaims && info.Client != shard.Mover {
 		w.holder = s.server.handlers.pick(ctx.Done(), service)
 	}
 	if records, ok := s.WorkStore.(borrower); ok && w.holder != nil && w.holder.lender.Load() != nil {
@@ -113,7 +114,7 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	s := c.scopes.add(ctx, c, payloadHandler, func() (context.Context, *keelwright.Call, *work, error) {
 		return ctx, keelwright.CallFrom(ctx), w, nil
 	})
-	c.send(&Message{Event: "handle", Scope: s.token, Loan: w.loanNumber(), Service: req.Service, Payload: req.Payload,
+	c.send(&Message{Event: "handle", Scope: s.token, Loan: w.loanNumber(), Service: shard.Service(req.Service), Payload: req.Payload,
 		Tx: idText(req.Tx), Client: keelwright.ClientName(ctx), Trace: TraceOf(ctx)})
 	end := c.await(s, giveUp)
 	if end.err != nil {

@@ -43,7 +43,7 @@ func (co *collector) validate(from *session, m protocol.Submit, roster protocol.
 // credential gives it a part in that.
 func (s *session) certify(id protocol.ID, roster protocol.Roster) []string {
 	services := roster.Services(id)
-	forbidden := func(name string) bool { return s.LookupsOnly || len(s.Services) > 0 && !s.has(name) }
+	forbidden := func(name string) bool { return !s.mayAddress(name) }
 	if s.Role == protocol.RoleParticipant && !slices.ContainsFunc(services, s.has) || s.Role == protocol.RoleClient && slices.ContainsFunc(services, forbidden) {
 		return nil
 	}

@@ -1,0 +1,167 @@
+// Package reshard moves slots between a service's shards, for the command `keelwright shard`.
+//
+// It keeps no state of its own, and safety does not rest on it: the shards check every order against their records.
+// So it may be killed at any moment and run again, even beside a copy of itself.
+package reshard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+const (
+	// closedFor is how long slots should be closed at a time. A move takes more slots if the last was quicker, and fewer if not.
+	closedFor = 200 * time.Millisecond
+	// retryAfter is the pause after a failure that may pass, as when a shard is down.
+	retryAfter = 250 * time.Millisecond
+)
+
+// A Mover works on one service.
+type Mover struct {
+	Client  *keelwright.Client // whose name is [shard.Mover]
+	Service string
+	Report  func(format string, args ...any) // is told of progress, a line at a time
+}
+
+// A final error is one that waiting will not mend.
+type final struct{ error }
+
+func (f final) Unwrap() error { return f.error }
+
+func (m *Mover) name(n int) string { return shard.Name(m.Service, n) }
+
+// Survey asks at least so many shards for their tables, and then any that those name. It has an error for each that gives none.
+func (m *Mover) Survey(ctx context.Context, shards int) (s shard.Survey, errs []error) {
+	for len(s) < shards {
+		from := len(s)
+		s, errs = append(s, make(shard.Survey, shards-from)...), append(errs, make([]error, shards-from)...)
+		var asking sync.WaitGroup
+		for n := from; n < shards; n++ {
+			asking.Go(func() {
+				if s[n], errs[n] = sdk.ClientOf(m.Client).ReadTable(ctx, m.name(n)); errs[n] != nil {
+					errs[n] = fmt.Errorf("%s: %w", m.name(n), errs[n])
+				}
+			})
+		}
+		asking.Wait()
+		for _, t := range s[from:] {
+			for slot := 1; t != nil && slot <= shard.Slots; slot++ {
+				shards = max(shards, int(t.Entries[slot].Owner)+1)
+			}
+		}
+	}
+	return s, errs
+}
+
+// Exists reports false only if the acceptors know of no such shard.
+func (m *Mover) Exists(ctx context.Context, n int) bool {
+	_, err := sdk.ClientOf(m.Client).ReadTable(ctx, m.name(n))
+	return err != sdk.ErrNoShard
+}
+
+// persist gives step one survey after another, until it is done.
+func (m *Mover) persist(ctx context.Context, shards int, step func(shard.Survey) (done bool, _ error)) error {
+	for said := ""; ctx.Err() == nil; {
+		s, errs := m.Survey(ctx, shards)
+		done, err := false, errors.Join(errs...)
+		if err == nil {
+			done, err = step(s)
+		}
+		if done || errors.As(err, new(final)) || errors.Is(err, sdk.ErrNotSharded) {
+			return err
+		} else if err == nil || ctx.Err() != nil {
+			continue
+		}
+		if err.Error() != said {
+			said = err.Error()
+			m.Report("waiting: %s", said)
+		}
+		sleep(ctx, retryAfter)
+	}
+	return fmt.Errorf("stopped before the end; run the command again to go on: %w", ctx.Err())
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// Spread moves slots until each of at least so many shards has an equal share.
+func (m *Mover) Spread(ctx context.Context, shards int) error {
+	batch := 1
+	return m.persist(ctx, shards, func(s shard.Survey) (bool, error) {
+		if task, has := s.Tidy(); has {
+			return false, m.carryOut(ctx, task)
+		}
+		open := 0
+		for n, t := range s {
+			if t.Count(func(e shard.Entry) bool { return e.Doubt }) > 0 {
+				return false, final{fmt.Errorf("%s: %w", m.name(n), shard.ErrDoubt)}
+			}
+			open += t.Count(func(e shard.Entry) bool { return e.Phase == shard.Open })
+		}
+		if open != shard.Slots {
+			return false, fmt.Errorf("%d of %d slots are open; if a shard has been restored, run `keelwright shard repair`", open, shard.Slots)
+		}
+		move, left := s.Balance(batch)
+		if left == 0 {
+			m.Report("%s has %d shards, with an equal share each", m.Service, len(s))
+			return true, nil
+		}
+		closed, copying, err := m.move(ctx, move)
+		if err != nil {
+			return false, err
+		}
+		m.Report("moved %v from %s to %s, closed for %v; %d to go", move.Range, m.name(move.From), m.name(move.To), closed.Round(time.Millisecond), left-move.Len())
+		if copying < closedFor/2 {
+			batch = min(2*batch, shard.MaxBatch)
+		} else if copying > closedFor {
+			batch = max(batch/2, 1)
+		}
+		return false, nil
+	})
+}
+
+// Repair gives every slot to its latest owner, after some of a service's shards have been restored. It must be told
+// of them all, since a restored shard may have forgotten those that it gave its slots to.
+func (m *Mover) Repair(ctx context.Context, shards int) error {
+	var earlier shard.Survey
+	return m.persist(ctx, shards, func(s shard.Survey) (bool, error) {
+		if earlier == nil && m.Exists(ctx, len(s)) {
+			return false, final{fmt.Errorf("%s exists too, or the cluster cannot say. Nothing was changed: give the number of all the shards", m.name(len(s)))}
+		}
+		tenures := earlier
+		if earlier = s; len(tenures) != len(s) {
+			return false, nil
+		}
+		task, has := s.Mend()
+		if !has {
+			if task, has = s.Tidy(); !has {
+				m.Report("every slot of %s has one owner", m.Service)
+				return true, nil
+			}
+		}
+		task.Tenure = tenures[task.Shard].Tenure
+		if err := m.carryOut(ctx, task); err != nil || task.Op != shard.Settle {
+			return false, err
+		}
+		switch name := m.name(task.Shard); {
+		case int(task.Owner) != task.Shard:
+			m.Report("%s had given %v to %s", name, task.Range, m.name(int(task.Owner)))
+		case s[task.Shard].Entries[task.First].Generation < task.Generation:
+			m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without those rows and keys", name, task.Range)
+		default:
+			m.Report("%s serves %v again", name, task.Range)
+		}
+		return false, nil
+	})
+}

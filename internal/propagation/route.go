@@ -1,0 +1,89 @@
+package propagation
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// ShardHeader has the number of the shard that a request is for, if its caller gave a key. It is only for routing.
+const ShardHeader = "keelwright-shard"
+
+// A Route is one call's search for the process that can take it. One that refuses runs nothing, so the same ticket is sent again.
+type Route struct {
+	scope   *keelwright.Scope
+	service string
+	slot    shard.Slot
+	owners  *shard.Map // nil without a slot
+	shard   int
+	tries   int
+}
+
+// NewRoute begins the search. The context has the key of [keelwright.By], if any.
+func NewRoute(ctx context.Context, scope *keelwright.Scope, service string) *Route {
+	r := &Route{scope: scope, service: service, slot: shard.From(ctx)}
+	if r.slot.Valid() {
+		routes, client := sdk.RoutesOf(scope)
+		if client != nil {
+			client.Locate(ctx, service, r.slot)
+		}
+		r.owners = routes.Map(service)
+		r.shard = r.owners.Owner(r.slot)
+	}
+	return r
+}
+
+// Ticket signs the slot too, so that nobody on the way can send the call to another shard's fence.
+func (r *Route) Ticket(request string) (string, error) {
+	return r.scope.Ticket(shard.Address(r.service, r.slot), request)
+}
+
+// SetHeaders gives the next try its headers.
+func (r *Route) SetHeaders(ticket string, set func(name, value string)) {
+	set(TicketHeader, ticket)
+	set(WorkHeader, Work(r.scope))
+	if r.owners != nil {
+		set(ShardHeader, strconv.Itoa(r.shard))
+	}
+}
+
+// Again takes a try's reply, and reports whether to make another.
+func (r *Route) Again(reply Reply) bool {
+	if r.tries++; reply.Receipts != "" || r.tries >= MaxTries {
+		return false
+	}
+	redirect, ok := reply.Refusal.redirect()
+	if !ok || r.owners == nil {
+		return reply.Refusal == Elsewhere
+	}
+	refusedBy := r.shard
+	r.owners.Learn(refusedBy, redirect)
+	r.shard = r.owners.Owner(r.slot)
+	return r.shard != refusedBy
+}
+
+// Kind returns the refusal without its detail.
+func (r Refusal) Kind() Refusal {
+	kind, _, _ := strings.Cut(string(r), " ")
+	return Refusal(kind)
+}
+
+func (r Refusal) redirect() (shard.Redirect, bool) {
+	if detail, ok := strings.CutPrefix(string(r), string(Moved)+" "); ok {
+		return shard.ParseRedirect(detail)
+	}
+	return shard.Redirect{}, false
+}
+
+// movingOutcome fails the try as a step's redirect would. The client then waits for the slot with no locks held, and tries again.
+func movingOutcome(service string, redirect shard.Redirect) (keelwright.Receipts, error) {
+	why := &protocol.Why{Cause: protocol.Abandoned, Service: shard.Name(service, int(redirect.Owner)), Reason: redirect.Error()}
+	return steps.Failed(why), fmt.Errorf("%s did not join (if this lasts, see that calls reach the shard in their header %s): %w", service, ShardHeader, &redirect)
+}

@@ -1,0 +1,253 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package sdk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+const shardedVariable = "KEELWRIGHT_SHARDED"
+
+// A sharding is what a participant has if it is a shard. See package shard for the rules.
+type sharding struct {
+	store   shard.Store
+	initial shard.Self    // with the tenure in which it became a shard
+	tenure  atomic.Uint64 // one more than its store's generation now; 0 until the acceptors have said
+	uses    sync.Map      // from *openWork to *slotUse
+}
+
+// A slotUse is what a shard knows of one open work.
+type slotUse struct {
+	mu     sync.Mutex
+	joined []sharedSlot // by joined calls
+	page   []byte       // that a move is reading or writing
+}
+
+type sharedSlot struct {
+	slot   shard.Slot
+	record shard.Record
+}
+
+// newSharding returns nil for a service that is not a shard. It raises the configuration's generation to that of the sharding.
+func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
+	since, err := givenOrSet(cfg.ShardedSince, shardedVariable)
+	if err != nil || since == 0 && !slices.ContainsFunc(names, func(name string) bool { return shard.Service(name) != name }) {
+		return nil, err
+	}
+	switch {
+	case len(names) != 1:
+		return nil, fmt.Errorf("%w: a shard's credential must name one service, and this one names %d", ErrInvalid, len(names))
+	case cfg.Shards == nil || cfg.Work == nil:
+		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", ErrInvalid)
+	}
+	cfg.Generation = max(cfg.Generation, since)
+	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1)}, nil
+}
+
+// shardedMask tells a shard's store from the same store before it was one. So the acceptors turn away every process
+// that would write to it without a fence, whatever its release, and a service without shards need check nothing.
+const shardedMask = 0x5348415244454400
+
+// claimAs readies the store, and returns the identity under which to claim it.
+func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID, error) {
+	s := p.sharding
+	if s == nil {
+		return protocol.StoreID(id), p.checkWhole(ctx)
+	}
+	if err := s.store.InitSlots(ctx, s.initial.Initial().Encode()); err != nil {
+		return 0, fmt.Errorf("writing its slots: %w", err)
+	}
+	_, err := s.table(ctx)
+	return protocol.StoreID(id ^ shardedMask), err
+}
+
+// checkWhole keeps a generation, which overrules the acceptors, from making a whole service of what is only a part.
+func (p *Participant) checkWhole(ctx context.Context) error {
+	if p.cfg.Generation == 0 || p.cfg.Shards == nil {
+		return nil
+	}
+	records, err := p.cfg.Shards.ReadSlots(ctx)
+	for _, b := range records {
+		if r, _ := shard.DecodeRecord(b); r.Phase != shard.Open {
+			return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the %s that it had", ErrWrongStore, shardedVariable)
+		}
+	}
+	return err
+}
+
+// noteTenure is called in a turn, before any work of that turn can begin.
+func (p *Participant) noteTenure() {
+	if p.sharding == nil {
+		return
+	}
+	if generation, confirmed := p.machine.Generation(); confirmed {
+		p.sharding.tenure.Store(generation + 1)
+	}
+}
+
+var errStarting = fmt.Errorf("%w: the shard is still starting", ErrConflict)
+
+// adviceOnShards explains a rival that is this very store, on the other side of becoming a shard. Otherwise it returns "".
+func (p *Participant) adviceOnShards(b protocol.Binding) string {
+	switch {
+	case p.sharding == nil && uint64(b.Store) == p.storeID.Load()^shardedMask:
+		return fmt.Sprintf("%q has shards: start this process with the same %s as its other replicas", b.Service, shardedVariable)
+	case p.sharding != nil && uint64(b.Store) == p.storeID.Load():
+		return fmt.Sprintf("%q has no shards yet. To make this store the first, and stop every replica that is not told so, start it with %s=%d", b.Service, shardedVariable, b.Generation+1)
+	}
+	return ""
+}
+
+func (s *sharding) self() shard.Self {
+	self := s.initial
+	self.Tenure = s.tenure.Load()
+	return self
+}
+
+func (s *sharding) decode(b []byte) (shard.Record, error) {
+	r, err := shard.DecodeRecord(b)
+	if err == nil && r.Holder != s.initial.Holder {
+		err = fmt.Errorf("%w: it belongs to another shard, and each needs a store of its own", ErrWrongStore)
+	}
+	r.Tenure = cmp.Or(r.Tenure, s.initial.Tenure) // the first records are written before the acceptors have accepted the setting
+	return r, err
+}
+
+func (s *sharding) table(ctx context.Context) (*shard.Table, error) {
+	records, err := s.store.ReadSlots(ctx)
+	if err != nil {
+		return nil, err
+	} else if len(records) != shard.Slots {
+		return nil, fmt.Errorf("the store has records of %d slots, and should have %d", len(records), shard.Slots)
+	}
+	self := s.self()
+	t := &shard.Table{Tenure: self.Tenure}
+	for i, b := range records {
+		r, err := s.decode(b)
+		if err != nil {
+			return nil, err
+		}
+		t.Entries[i+1] = self.Entry(r)
+	}
+	return t, nil
+}
+
+// fence lets work use a slot, or says why not. A service that is not a shard has every key.
+func (s *sharding) fence(ctx context.Context, work Work, slot shard.Slot) error {
+	if s == nil {
+		return nil
+	}
+	_, err := s.share(ctx, work, slot)
+	return err
+}
+
+func (s *sharding) share(ctx context.Context, work Work, slot shard.Slot) (r shard.Record, err error) {
+	if !slot.Valid() {
+		return r, shard.ErrNoKey
+	} else if s.tenure.Load() == 0 {
+		return r, errStarting
+	}
+	tx, err := slotsOf(work)
+	if err != nil {
+		return r, err
+	}
+	b, err := tx.Share(ctx, slot)
+	if errors.Is(err, ErrConflict) && !errors.Is(err, ErrWorkEnded) { // only a move locks a slot's record
+		return r, fmt.Errorf("%w (%w)", &shard.Redirect{Slot: slot, Owner: s.initial.Shard}, err)
+	} else if err != nil {
+		return r, err
+	}
+	if r, err = s.decode(b); err != nil {
+		return r, err
+	}
+	return r, s.self().Admit(slot, r)
+}
+
+func slotsOf(work Work) (shard.Tx, error) {
+	if w, ok := work.(shard.Work); ok {
+		return w.Slots(), nil
+	}
+	return nil, errors.New("the store's work is wrapped in a type that hides its slots, so the service cannot be a shard")
+}
+
+// FenceCall is the fence for a call that has joined. If it fails, intact says whether the work can go on without the call.
+func (h *Host) FenceCall(ctx context.Context, call *OpenCall, work Work, slot shard.Slot) (intact bool, err error) {
+	s := h.p.sharding
+	if s == nil {
+		return true, nil
+	}
+	use := s.useOf(call.Work)
+	use.mu.Lock()
+	defer use.mu.Unlock()
+	if slices.ContainsFunc(use.joined, func(x sharedSlot) bool { return x.slot == slot }) {
+		return true, nil
+	}
+	r, err := s.share(ctx, work, slot)
+	if err == nil {
+		use.joined = append(use.joined, sharedSlot{slot, r})
+	}
+	_, redirected := err.(*shard.Redirect)
+	return err == nil || redirected || err == shard.ErrNoKey || err == shard.ErrDoubt, err
+}
+
+// refence comes just before work is prepared. Joined calls may overlap, so the lock that one took may have gone
+// with another's savepoint. Every move leaves its name in the record, so one that is unchanged has been open throughout.
+func (s *sharding) refence(ctx context.Context, w *openWork, work func() (Work, error)) error {
+	if s == nil {
+		return nil
+	}
+	use, has := s.uses.Load(w)
+	if !has {
+		return nil
+	}
+	open, err := work()
+	if err != nil {
+		return err
+	}
+	for _, x := range use.(*slotUse).joined { // no call is running, or the work would not be prepared
+		if r, err := s.share(ctx, open, x.slot); err != nil {
+			return err
+		} else if r != x.record {
+			return ErrWorkEnded
+		}
+	}
+	return nil
+}
+
+func (s *sharding) useOf(w *openWork) *slotUse {
+	use, had := s.uses.LoadOrStore(w, new(slotUse))
+	if !had {
+		context.AfterFunc(w.Context(), func() { s.uses.Delete(w) })
+	}
+	return use.(*slotUse)
+}
+
+// tellTable answers a question about the slots. A service that is not a shard finds nothing.
+func (h *Host) tellTable() (reply steps.Reply, err error) {
+	if h.p.sharding == nil {
+		return reply, nil
+	}
+	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
+	defer cancel()
+	err = h.p.guard(func() error {
+		t, err := h.p.sharding.table(ctx)
+		if err == nil {
+			reply = steps.Reply{Found: true, Value: t.Encode()}
+		}
+		return err
+	})
+	return reply, err
+}
+
+// IsShard reports whether the participant is one.
+func (h *Host) IsShard() bool { return h.p.sharding != nil }

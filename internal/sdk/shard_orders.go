@@ -1,0 +1,122 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package sdk
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// A page's cursor begins with one of these.
+const (
+	rowsCursor = 'r'
+	keysCursor = 'k'
+)
+
+// obey carries out an order within some work, and returns the step's result.
+func (s *sharding) obey(ctx context.Context, w *openWork, work Work, client string, data []byte) ([]byte, error) {
+	switch {
+	case s == nil:
+		return nil, Declined("the service has no shards: start it with " + shardedVariable + "=1")
+	case client != shard.Mover:
+		return nil, Declined("only the client named " + shard.Mover + " may move slots")
+	}
+	o, err := shard.DecodeOrder(data)
+	if err != nil {
+		return nil, err
+	}
+	tx, err := slotsOf(work)
+	if err != nil {
+		return nil, err
+	}
+	// A page may be longer than a step can carry, so the work keeps it from one piece to the next.
+	switch use := s.useOf(w); o.Op {
+	case shard.Export:
+		if o.Offset == 0 {
+			use.page, err = s.change(ctx, tx, o)
+		}
+		piece := use.page[min(int(o.Offset), len(use.page)):]
+		return piece[:min(len(piece), shard.PieceBytes)], err
+	case shard.Import:
+		if use.page = append(use.page, o.Data...); len(use.page) > shard.MaxPageBytes {
+			return nil, shard.ErrMalformed
+		} else if o.More {
+			return nil, nil
+		}
+		o.Data = use.page
+	}
+	return s.change(ctx, tx, o)
+}
+
+// change checks an order against the slots' records, and changes them together with the data.
+func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (result []byte, err error) {
+	records, err := tx.Lock(ctx, o.Range)
+	if err != nil {
+		return nil, err
+	}
+	for i, b := range records {
+		r, err := s.decode(b)
+		if err == nil {
+			r, err = s.self().Apply(o.Head, r)
+		}
+		if err != nil {
+			return nil, Declined(err.Error())
+		}
+		records[i] = r.Encode()
+	}
+	switch o.Op {
+	case shard.Receive:
+		err = checkEmpty(ctx, tx, o.Range)
+	case shard.Drain:
+		err = tx.Drain(ctx, o.Range)
+	case shard.Export:
+		result, err = exportPage(ctx, tx, o)
+	case shard.Import:
+		err = importPage(ctx, tx, o)
+	case shard.Drop:
+		if result, err = tx.DropRows(ctx, o.Range, o.Data); len(result) > 0 {
+			return result, err // the records change with the last of the rows
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, tx.Put(ctx, o.Range, records)
+}
+
+// checkEmpty catches a target that was made from a copy of the source, or that reads the source's own tables.
+func checkEmpty(ctx context.Context, tx shard.Tx, slots shard.Range) error {
+	rows, _, err := tx.Rows(ctx, slots, nil)
+	if err == nil && len(rows) > 0 {
+		return Declined(fmt.Sprintf("it has the row %.60q of %v, which it does not own: a new shard must begin without such rows", rows[0].Key, slots))
+	}
+	return err
+}
+
+func exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ []byte, err error) {
+	var page shard.Page
+	var next []byte
+	if len(o.Data) > 0 && o.Data[0] == keysCursor {
+		if page.Claims, next, err = exportKeys(ctx, tx, o.Range, o.Data[1:]); len(next) > 0 {
+			page.Next = append([]byte{keysCursor}, next...)
+		}
+	} else if page.Rows, next, err = tx.Rows(ctx, o.Range, o.Data[min(1, len(o.Data)):]); len(next) > 0 {
+		page.Next = append([]byte{rowsCursor}, next...)
+	} else {
+		page.Next = []byte{keysCursor}
+	}
+	return page.Encode(), err
+}
+
+func importPage(ctx context.Context, tx shard.Tx, o shard.Order) error {
+	page, err := shard.DecodePage(o.Data)
+	if err == nil && len(page.Rows) > 0 {
+		err = tx.PutRows(ctx, o.Range, page.Rows)
+	}
+	if err == nil && len(page.Claims) > 0 {
+		err = tx.PutClaims(ctx, page.Claims)
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// Mover is the name of the only client whose orders a shard takes. It can read and replace all of a shard's data.
+const Mover = "keelwright-shards"
+
+// An Op is what an [Order] asks for.
+type Op uint8
+
+// The operations, in the order of a move.
+const (
+	Receive Op = iota + 1 // at the target: begin a copy
+	Close                 // at the source: take no new work
+	Drain                 // at the source: see that the earlier work has ended
+	Export                // at the source: read the page at the cursor in Data, or more of it from Offset
+	Import                // at the target, in the same transaction: write the page whose last piece is Data
+	Give                  // at the source: give the slots to Owner
+	Take                  // at the target, in the same transaction: open them
+	Disown                // end any copy, so that the rows can be deleted
+	Drop                  // delete the rows from the cursor in Data on
+	Reopen                // give a move up
+	Settle                // after a restore: say who the owner is
+)
+
+// An Order is one step of a transaction that changes some slots' records.
+type Order struct {
+	Head
+	Data []byte
+}
+
+// A Head is the part of an [Order] that has a fixed size.
+type Head struct {
+	Op Op
+	Range
+	Move, Position uint64
+	Generation     uint64 // for Give, Take and Settle
+	Owner          uint16 // for the same
+	Tenure         uint64 // for Settle: the store's, as read before the other shards were asked
+	Offset         uint32 // for Export
+	More           bool   // for Import: further pieces follow
+}
+
+// Encode returns the order's bytes.
+func (o Order) Encode() []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, o.Head)
+	return append(b, o.Data...)
+}
+
+// DecodeOrder is the inverse of [Order.Encode].
+func DecodeOrder(b []byte) (o Order, _ error) {
+	n, err := binary.Decode(b, binary.BigEndian, &o.Head)
+	if err != nil || !o.First.Valid() || !o.Last.Valid() || o.First > o.Last || o.Owner >= MaxShards {
+		return o, ErrMalformed
+	}
+	o.Data = b[n:]
+	return o, nil
+}
+
+// ErrOvertaken means that an order was made for a state that the slots are no longer in.
+var ErrOvertaken = errors.New("the slots have changed since they were read, as when two commands move them at once")
+
+// Apply returns what an order makes of a record, which the caller holds locked. Orders may come late, and from
+// several commands at once, so each is checked against the record alone.
+func (s Self) Apply(o Head, r Record) (Record, error) {
+	if s.Doubts(r) && o.Op != Settle {
+		return r, ErrDoubt
+	}
+	at := func(p Phase) bool { return r.Phase == p && r.Move == o.Move && r.Position == o.Position }
+	next, ok := r, false
+	enter := func(p Phase) { next.Phase, next.Move, next.Position = p, o.Move, 0 }
+	switch o.Op {
+	case Receive:
+		ok = r.Phase == Absent
+		enter(Receiving)
+	case Close:
+		ok = r.Phase == Open
+		enter(Closed)
+	case Drain:
+		ok = at(Closed)
+		enter(Drained)
+	case Export:
+		ok, next.Position = at(Drained), r.Position+1
+	case Import:
+		ok, next.Position = at(Receiving), r.Position+1
+	case Give:
+		ok, next = at(Drained) && o.Generation > r.Generation && o.Owner != s.Shard, s.ownedBy(o)
+	case Take:
+		ok, next = at(Receiving) && o.Generation > r.Generation && o.Owner == s.Shard, s.ownedBy(o)
+	case Disown:
+		ok = r.Phase == Leftover || r.Phase == Receiving
+		enter(Leftover)
+	case Drop:
+		ok = at(Leftover)
+		enter(Absent)
+	case Reopen:
+		ok = r.Phase.Owned() && r.Move == o.Move
+		enter(Open)
+	case Settle:
+		ok, next = o.Tenure == s.Tenure && (o.Generation > r.Generation || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
+	}
+	if !ok {
+		return r, ErrOvertaken
+	}
+	return next, nil
+}
+
+func (s Self) ownedBy(o Head) Record {
+	r := Record{Phase: Leftover, Owner: o.Owner, Generation: o.Generation, Holder: s.Holder, Tenure: s.Tenure, Move: o.Move}
+	if o.Owner == s.Shard {
+		r.Phase = Open
+	}
+	return r
+}

@@ -1,0 +1,114 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package shard
+
+// A Survey has the table of each of a service's shards, by number. They were not read at one moment.
+type Survey []*Table
+
+// A Task is an order for one shard.
+type Task struct {
+	Shard int
+	Head
+}
+
+// MaxBatch bounds the slots of one order, and so the share of a service that is closed at once.
+const MaxBatch = 32
+
+// Tidy returns the next task that clears away an unfinished move, if there is one.
+func (s Survey) Tidy() (Task, bool) {
+	return s.first(func(shard int, slot Slot) Head { return Tidying(s[shard].Entries[slot]) })
+}
+
+// Tidying returns the order that clears away what a move has left of one slot in one store, or the zero Head.
+func Tidying(e Entry) Head {
+	switch {
+	case e.Phase == Leftover || e.Phase == Receiving:
+		return Head{Op: Disown}
+	case e.Phase > Open && !e.Doubt:
+		return Head{Op: Reopen, Move: e.Move}
+	}
+	return Head{}
+}
+
+// Mend returns the next task that a restore has made necessary, if there is one. The survey must have every shard.
+// A Settle is right only with a tenure that was read before the survey began.
+func (s Survey) Mend() (Task, bool) {
+	entries := make([]Entry, len(s))
+	return s.first(func(shard int, slot Slot) Head {
+		for i, t := range s {
+			entries[i] = t.Entries[slot]
+		}
+		return Mending(entries, shard)
+	})
+}
+
+// Mending returns the order that mends one slot in one store, given every shard's entry, or the zero Head.
+func Mending(entries []Entry, shard int) Head {
+	var latest Entry
+	var doubted, receiving bool
+	for _, e := range entries {
+		if e.Generation > latest.Generation {
+			latest = e
+		}
+		doubted, receiving = doubted || e.Doubt, receiving || e.Phase == Receiving
+	}
+	switch own := entries[shard]; {
+	case own.Generation < latest.Generation && (own.Doubt || int(latest.Owner) == shard):
+	case doubted && own.Phase == Receiving:
+		return Head{Op: Disown}
+	case !own.Doubt || receiving: // a shard that seems only to be receiving may hold a switch that has committed
+		return Head{}
+	}
+	return Head{Op: Settle, Generation: latest.Generation, Owner: latest.Owner}
+}
+
+// first returns the first order that is wanted, for as many neighbouring slots as want the same.
+func (s Survey) first(wanted func(shard int, slot Slot) Head) (Task, bool) {
+	for shard := range s {
+		for slot := Slot(1); slot <= Slots; slot++ {
+			if head := wanted(shard, slot); head.Op != 0 {
+				slots := Range{slot, slot}
+				for slots.Last < Slots && slots.Len() < MaxBatch && wanted(shard, slots.Last+1) == head {
+					slots.Last++
+				}
+				head.Range = slots
+				return Task{shard, head}, true
+			}
+		}
+	}
+	return Task{}, false
+}
+
+// A Move takes some slots from one shard to another.
+type Move struct {
+	From, To int
+	Range
+	Generation uint64 // that they are to have
+}
+
+// Balance returns the next move towards an even spread, of at most so many slots, and how many slots have yet to move.
+func (s Survey) Balance(batch int) (m Move, left int) {
+	surplus := make([]int, len(s))
+	for i, t := range s {
+		surplus[i] = t.Count(func(e Entry) bool { return e.Phase == Open }) - (Slots+len(s)-1-i)/len(s)
+		if left += max(surplus[i], 0); surplus[i] > surplus[m.From] {
+			m.From = i
+		}
+		if surplus[m.To] >= 0 { // filling one shard at a time keeps its slots together
+			m.To = i
+		}
+	}
+	if left == 0 {
+		return Move{}, 0
+	}
+	batch = min(batch, surplus[m.From], -surplus[m.To])
+	entries := &s[m.From].Entries
+	for m.Last = Slots; entries[m.Last].Phase != Open; {
+		m.Last--
+	}
+	for m.First = m.Last + 1; m.Len() < batch && entries[m.First-1].Phase == Open; {
+		m.First--
+		m.Generation = max(m.Generation, entries[m.First].Generation+1)
+	}
+	return m, left
+}

@@ -1,0 +1,98 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package shard
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+)
+
+// A Phase is how a slot stands in one store.
+type Phase uint8
+
+// The phases. The store owns the slot in the last three.
+const (
+	Absent    Phase = iota // it has none of the slot's rows
+	Leftover               // it may have some, which are to be deleted
+	Receiving              // it is being given a copy
+	Open                   // it takes work
+	Closed                 // it takes no new work
+	Drained                // and all the earlier work has ended
+)
+
+// Owned reports whether the store has the slot's true data.
+func (p Phase) Owned() bool { return p >= Open }
+
+// A Record is what a store keeps of one slot. It is saved as these fields in order, big-endian, after a version byte.
+type Record struct {
+	Phase      Phase
+	Owner      uint16 // the shard that had the slot in this generation
+	Generation uint64 // rises with each change of owner; 0 if this store never had the slot
+	Holder     uint64 // see [Self]
+	Tenure     uint64 // the store's when the slot was opened here; 0 stands for that in which it became a shard
+	Move       uint64 // the random name of the move that is under way
+	Position   uint64 // how many pages that move has copied
+}
+
+const (
+	recordVersion = 1
+	recordBytes   = 44
+)
+
+// ErrMalformed means that bytes are not what they should be the encoding of.
+var ErrMalformed = errors.New("a shard's record or message is malformed, or comes from a release with another format")
+
+// Encode returns the record's bytes.
+func (r Record) Encode() []byte {
+	b, _ := binary.Append([]byte{recordVersion}, binary.BigEndian, r)
+	return b
+}
+
+// DecodeRecord is the inverse of [Record.Encode]. Every part calls it, so it does without reflection.
+func DecodeRecord(b []byte) (Record, error) {
+	if len(b) != recordBytes || b[0] != recordVersion || Phase(b[1]) > Drained {
+		return Record{}, ErrMalformed
+	}
+	be := binary.BigEndian
+	return Record{Phase(b[1]), be.Uint16(b[2:]), be.Uint64(b[4:]), be.Uint64(b[12:]), be.Uint64(b[20:]), be.Uint64(b[28:]), be.Uint64(b[36:])}, nil
+}
+
+// Self is a shard as its own process knows it.
+type Self struct {
+	Shard  uint16
+	Holder uint64 // a hash of its name. Two shards in one store would delete each other's rows
+	Tenure uint64 // follows the generation under which the acceptors have its store, which every restore raises
+}
+
+// NewSelf returns the shard that is served under a name.
+func NewSelf(name string, tenure uint64) Self {
+	_, shard := Split(name)
+	hash := sha256.Sum256([]byte(name))
+	return Self{uint16(shard), binary.BigEndian.Uint64(hash[:]), tenure}
+}
+
+// Initial returns the record that each slot begins with. The first shard owns them all.
+func (s Self) Initial() Record {
+	if s.Shard > 0 {
+		return Record{Holder: s.Holder}
+	}
+	return Record{Phase: Open, Generation: 1, Holder: s.Holder}
+}
+
+// Doubts reports whether the store may have given the slot up in a past that it has lost.
+func (s Self) Doubts(r Record) bool { return r.Phase.Owned() && r.Tenure != s.Tenure }
+
+// Admit is the fence. It returns nil if work may use the slot, and otherwise [ErrDoubt] or a [Redirect].
+func (s Self) Admit(slot Slot, r Record) error {
+	switch {
+	case s.Doubts(r):
+		return ErrDoubt
+	case r.Phase != Open:
+		return &Redirect{slot, r.Owner, r.Generation}
+	}
+	return nil
+}
+
+// ErrDoubt is a restored shard's answer.
+var ErrDoubt = errors.New("this shard's store was restored or replaced, so it serves no slot until `keelwright shard repair` has compared it with the others")

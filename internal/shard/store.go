@@ -1,0 +1,44 @@
+package shard
+
+import "context"
+
+// A Store can be a shard.
+type Store interface {
+	// InitSlots gives the record to every slot that has none.
+	InitSlots(ctx context.Context, record []byte) error
+	// ReadSlots returns the committed record of every slot, in order. It takes no lock.
+	ReadSlots(ctx context.Context) ([][]byte, error)
+}
+
+// A Row is one of a slot's rows or claims, in a form that only its kind of store reads.
+type Row struct{ Key, Value []byte }
+
+// A Work is the work of a [Store].
+type Work interface{ Slots() Tx }
+
+// A Tx is a local transaction of a [Store]. Its methods are called one at a time, as Claim is, and wait only briefly
+// before they report a conflict. If one fails, the work is discarded.
+type Tx interface {
+	// Share returns a slot's latest committed record. If that is open, Drain fails until this work has been
+	// discarded, or its part has its outcome, whichever process has it and whatever restarts.
+	Share(ctx context.Context, slot Slot) ([]byte, error)
+	// Lock returns the slots' latest committed records, and keeps every other Lock out for as long.
+	Lock(ctx context.Context, slots Range) ([][]byte, error)
+	// Put replaces records that the work has locked.
+	Put(ctx context.Context, slots Range, records [][]byte) error
+	// Drain reports a conflict while other work shares one of the slots.
+	Drain(ctx context.Context, slots Range) error
+
+	// Rows returns some of the slots' committed rows, about [PageBytes] at most, and the cursor for the rest.
+	// A cursor is empty at the start and at the end.
+	Rows(ctx context.Context, slots Range, cursor []byte) (rows []Row, next []byte, err error)
+	// PutRows adds rows that another shard's Rows has returned.
+	PutRows(ctx context.Context, slots Range, rows []Row) error
+	// DropRows deletes some of the slots' rows, and returns the cursor for the rest.
+	DropRows(ctx context.Context, slots Range, cursor []byte) (next []byte, err error)
+
+	// Claims returns the first few committed claims whose keys are above after and at most last, in order.
+	Claims(ctx context.Context, after, last []byte) ([]Row, error)
+	// PutClaims adds claims, or replaces them. Each is then kept for a whole retention.
+	PutClaims(ctx context.Context, claims []Row) error
+}

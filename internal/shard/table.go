@@ -1,0 +1,73 @@
+package shard
+
+import "encoding/binary"
+
+// An Entry is what a shard tells others of one slot.
+type Entry struct {
+	Phase      Phase
+	Doubt      bool
+	Owner      uint16
+	Generation uint64
+	Move       uint64 // while the slot is closed
+}
+
+// Entry describes a record.
+func (s Self) Entry(r Record) Entry {
+	e := Entry{Phase: r.Phase, Doubt: s.Doubts(r), Owner: r.Owner, Generation: r.Generation}
+	if r.Phase > Open {
+		e.Move = r.Move
+	}
+	return e
+}
+
+// A Table is what a shard tells others of itself. Its bytes are the tenure, and then a [run] for each run of equal entries.
+type Table struct {
+	Tenure  uint64
+	Entries [Slots + 1]Entry // by slot
+}
+
+type run struct {
+	Last Slot
+	Entry
+}
+
+// Encode returns the table's bytes.
+func (t *Table) Encode() []byte {
+	b := binary.BigEndian.AppendUint64(nil, t.Tenure)
+	for slot := Slot(1); slot <= Slots; slot++ {
+		if slot == Slots || t.Entries[slot] != t.Entries[slot+1] {
+			b, _ = binary.Append(b, binary.BigEndian, run{slot, t.Entries[slot]})
+		}
+	}
+	return b
+}
+
+// DecodeTable is the inverse of [Table.Encode].
+func DecodeTable(b []byte) (*Table, error) {
+	t := new(Table)
+	n, err := binary.Decode(b, binary.BigEndian, &t.Tenure)
+	for slot := Slot(1); slot <= Slots && err == nil; {
+		var r run
+		b = b[n:]
+		if n, err = binary.Decode(b, binary.BigEndian, &r); r.Last < slot || r.Last > Slots || r.Owner >= MaxShards {
+			return nil, ErrMalformed
+		}
+		for ; slot <= r.Last; slot++ {
+			t.Entries[slot] = r.Entry
+		}
+	}
+	if err != nil || n != len(b) {
+		return nil, ErrMalformed
+	}
+	return t, nil
+}
+
+// Count returns how many slots have an entry of some kind.
+func (t *Table) Count(is func(Entry) bool) (n int) {
+	for _, e := range t.Entries[1:] {
+		if is(e) {
+			n++
+		}
+	}
+	return n
+}

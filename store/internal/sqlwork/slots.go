@@ -1,0 +1,224 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package sqlwork
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"database/sql"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// A shard keeps each slot's record in keelwright_claim, under a key that no hash will be, and with a stamp that never expires.
+func slotKey(slot shard.Slot) []byte {
+	return binary.BigEndian.AppendUint16([]byte("keelwright: the record of slot"), uint16(slot))
+}
+
+// pageRows bounds the rows or claims that one transaction copies.
+const pageRows = 500
+
+// SlotStatements are a store's SQL for its slots. A list is of literals, or of rows of them.
+type SlotStatements struct {
+	Literal string // a format for bytes
+	Share   string // takes a key
+	// These are formats for a list: of keys, of (k, value, stamp) to add unless they are there, and of the same to add or replace.
+	Lock, Add, Put string
+}
+
+// A Querier is a [sql.DB] or a [sql.Conn].
+type Querier interface {
+	ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error)
+	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
+}
+
+// ReadRows runs a query whose columns are a key and a value.
+func ReadRows(ctx context.Context, db Querier, query string, args ...any) (found []shard.Row, err error) {
+	rows, err := db.QueryContext(ctx, query, args...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for err == nil && rows.Next() {
+		var row shard.Row
+		err = rows.Scan(&row.Key, &row.Value)
+		found = append(found, row)
+	}
+	return found, cmp.Or(err, rows.Err())
+}
+
+func valuesOf(rows []shard.Row, err error) ([][]byte, error) {
+	all := make([][]byte, len(rows))
+	for i, row := range rows {
+		all[i] = row.Value
+	}
+	return all, err
+}
+
+func (s SlotStatements) keys(slots shard.Range) string {
+	var list []string
+	for slot := slots.First; slot <= slots.Last; slot++ {
+		list = append(list, fmt.Sprintf(s.Literal, slotKey(slot)))
+	}
+	return strings.Join(list, ",")
+}
+
+func (s SlotStatements) rows(rows []shard.Row, stamp any) string {
+	list := make([]string, len(rows))
+	for i, row := range rows {
+		list[i] = fmt.Sprintf("("+s.Literal+","+s.Literal+",%v)", row.Key, row.Value, stamp)
+	}
+	return strings.Join(list, ",")
+}
+
+func (s SlotStatements) records(first shard.Slot, records [][]byte) string {
+	rows := make([]shard.Row, len(records))
+	for i, record := range records {
+		rows[i] = shard.Row{Key: slotKey(first + shard.Slot(i)), Value: record}
+	}
+	return s.rows(rows, int64(math.MaxInt64))
+}
+
+// Init is [shard.Store.InitSlots].
+func (s SlotStatements) Init(ctx context.Context, db Querier, record []byte) error {
+	// A held part may have a record locked, and cannot be settled until this has returned.
+	if records, err := s.Read(ctx, db); len(records) > 0 || err != nil {
+		return err
+	}
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	_, err := db.ExecContext(ctx, fmt.Sprintf(s.Add, s.records(1, slices.Repeat([][]byte{record}, shard.Slots))))
+	return err
+}
+
+// Read is [shard.Store.ReadSlots].
+func (s SlotStatements) Read(ctx context.Context, db Querier) ([][]byte, error) {
+	ctx, cancel := sqlstore.Bound(ctx)
+	defer cancel()
+	return valuesOf(ReadRows(ctx, db, s.between(slotKey(0), slotKey(shard.Slots), shard.Slots)))
+}
+
+func (s SlotStatements) between(after, last []byte, limit int) string {
+	return fmt.Sprintf(`SELECT k, value FROM keelwright_claim WHERE k > `+s.Literal+` AND k <= `+s.Literal+` ORDER BY k LIMIT %d`, after, last, limit)
+}
+
+// A Copier reaches the application's rows, within some work.
+type Copier interface {
+	// Read returns the first rows of some slots whose keys are at least from, in the order of their keys.
+	Read(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error)
+	Write(ctx context.Context, rows []shard.Row) error
+	Delete(ctx context.Context, slots shard.Range) error
+}
+
+// SlotTx is all of a [shard.Tx] but Drain.
+type SlotTx struct {
+	SlotStatements
+	Session *Session
+	Before  func(context.Context, *sql.Conn) (restore func() error, _ error) // as in [ClaimStatements]
+	Outside func(func(Querier) error) error                                  // gives a connection whose reads take no locks
+	Copier  Copier
+}
+
+// Query runs a statement of the store's own within the work.
+func (t SlotTx) Query(ctx context.Context, query string, args ...any) (rows []shard.Row, err error) {
+	err = t.Session.useAsStore(ctx, t.Before, func(ctx context.Context, conn *sql.Conn) (err error) {
+		rows, err = ReadRows(ctx, conn, query, args...)
+		return err
+	})
+	return rows, err
+}
+
+// ForSlots runs a statement, given its format for a list of keys.
+func (t SlotTx) ForSlots(ctx context.Context, format string, slots shard.Range) ([][]byte, error) {
+	records, err := valuesOf(t.Query(ctx, fmt.Sprintf(format, t.keys(slots))))
+	if err == nil && len(records) != slots.Len() {
+		err = keelwright.ErrConflict
+	}
+	return records, err
+}
+
+// Share implements [shard.Tx], as do the methods below.
+func (t SlotTx) Share(ctx context.Context, slot shard.Slot) ([]byte, error) {
+	rows, err := t.Query(ctx, t.SlotStatements.Share, slotKey(slot))
+	if len(rows) == 0 || err != nil { // a drain has replaced the row
+		return nil, cmp.Or(err, keelwright.ErrConflict)
+	}
+	return rows[0].Value, nil
+}
+
+func (t SlotTx) Lock(ctx context.Context, slots shard.Range) ([][]byte, error) {
+	return t.ForSlots(ctx, t.SlotStatements.Lock, slots)
+}
+
+func (t SlotTx) Put(ctx context.Context, slots shard.Range, records [][]byte) error {
+	_, err := t.Query(ctx, fmt.Sprintf(t.SlotStatements.Put, t.records(slots.First, records)))
+	return err
+}
+
+func (t SlotTx) Claims(ctx context.Context, after, last []byte) (claims []shard.Row, err error) {
+	err = t.Outside(func(db Querier) (err error) {
+		claims, err = ReadRows(ctx, db, t.between(after, last, pageRows))
+		return err
+	})
+	return claims[:fitting(claims)], err
+}
+
+func (t SlotTx) PutClaims(ctx context.Context, claims []shard.Row) error {
+	_, err := t.Query(ctx, fmt.Sprintf(t.SlotStatements.Put, t.rows(claims, "NULL")))
+	return err
+}
+
+// fitting returns how many of the rows make a page.
+func fitting(rows []shard.Row) (n int) {
+	for size := 0; n < min(len(rows), pageRows) && size < shard.PageBytes; n++ {
+		size += len(rows[n].Key) + len(rows[n].Value)
+	}
+	return n
+}
+
+func (t SlotTx) Rows(ctx context.Context, slots shard.Range, cursor []byte) (_ []shard.Row, next []byte, _ error) {
+	rows, err := t.Copier.Read(ctx, slots, string(cursor), pageRows+1)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, row := range rows {
+		if len(row.Key) == 0 || i > 0 && bytes.Compare(rows[i-1].Key, row.Key) >= 0 || i == 0 && len(cursor) > 0 && !bytes.Equal(cursor, row.Key) {
+			return nil, nil, keelwright.Decline("the function that reads a slot's rows gave the key %.60q, which is empty, repeated or out of order", row.Key)
+		}
+	}
+	if n := fitting(rows); n < len(rows) {
+		return rows[:n], rows[n].Key, nil
+	}
+	return rows, nil, nil
+}
+
+// PutRows reads the rows back, since the source will delete its own.
+func (t SlotTx) PutRows(ctx context.Context, slots shard.Range, rows []shard.Row) error {
+	if err := t.Copier.Write(ctx, rows); err != nil {
+		return err
+	}
+	written, err := t.Copier.Read(ctx, slots, string(rows[0].Key), len(rows))
+	if err == nil && !slices.EqualFunc(rows, written, func(a, b shard.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }) {
+		return keelwright.Decline("the rows from %.60q on did not read back as they were given, so the function that writes a row is wrong", rows[0].Key)
+	}
+	return err
+}
+
+func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, _ []byte) (next []byte, _ error) {
+	if err := t.Copier.Delete(ctx, slots); err != nil {
+		return nil, err
+	}
+	left, err := t.Copier.Read(ctx, slots, "", 1)
+	if err == nil && len(left) > 0 {
+		return nil, keelwright.Decline("the function that deletes a slot's rows has left %.60q", left[0].Key)
+	}
+	return nil, err
+}

@@ -1,0 +1,124 @@
+package mysql
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// A SlotCopier lets `keelwright shard add` move a service's rows between its shards. See [keelwright.Slot], and docs/guides/shards.md.
+type SlotCopier interface {
+	// ReadSlots returns up to limit rows of the slots from first to last. They are those with the lowest keys
+	// that are at least from, in the order of the keys' bytes.
+	ReadSlots(ctx context.Context, tx Tx, first, last int, from string, limit int) ([]SlotRow, error)
+	// WriteRow adds a row that another shard has read.
+	WriteRow(ctx context.Context, tx Tx, row SlotRow) error
+	// DeleteSlots deletes every row of the slots from first to last.
+	DeleteSlots(ctx context.Context, tx Tx, first, last int) error
+}
+
+// A SlotRow is a row of any of a service's tables, in a form of its own. Its key is unique among them all, and not empty.
+type SlotRow struct{ Key, Value []byte }
+
+// WithSlotCopier gives a shard its copier. Without one it serves the slots that it has, and none can move.
+func WithSlotCopier(c SlotCopier) Option { return func(s *settings) { s.copier = c } }
+
+var (
+	_ shard.Store = (*Store)(nil)
+	_ shard.Work  = (*work)(nil)
+)
+
+var slotStatements = sqlwork.SlotStatements{
+	Literal: `X'%x'`,
+	Share:   `SELECT k, value FROM keelwright_claim WHERE k = ? LIMIT 1 LOCK IN SHARE MODE`,
+	Lock:    `SELECT k, value FROM keelwright_claim FORCE INDEX (PRIMARY) WHERE k IN (%s) ORDER BY k FOR UPDATE`,
+	Add:     `INSERT IGNORE INTO keelwright_claim VALUES %s`,
+	Put:     `INSERT INTO keelwright_claim VALUES %s ON DUPLICATE KEY UPDATE value = VALUES(value), stamp = VALUES(stamp)`,
+}
+
+// InitSlots is for [keelwright.Serve].
+func (s *Store) InitSlots(ctx context.Context, record []byte) error {
+	return slotStatements.Init(ctx, s.outcomes, record)
+}
+
+// ReadSlots is for [keelwright.Serve].
+func (s *Store) ReadSlots(ctx context.Context) ([][]byte, error) {
+	return slotStatements.Read(ctx, s.outcomes)
+}
+
+// Slots implements [shard.Work].
+func (w *work) Slots() shard.Tx {
+	w.isFresh.Store(false) // or a rollback to the first savepoint could give up the slot's lock
+	t := &slotTx{sqlwork.SlotTx{SlotStatements: slotStatements, Session: w.Session}, w}
+	t.SlotStatements.Share = w.store.own + slotStatements.Share
+	t.Copier, t.Outside = t, func(f func(sqlwork.Querier) error) error { return f(w.store.outcomes) }
+	return t
+}
+
+type slotTx struct {
+	sqlwork.SlotTx
+	work *work
+}
+
+const drainPoll, drainPolls = 5 * time.Millisecond, 50
+
+// Drain cannot rely on locks alone, since a held part may lose those of rows that it has only read. But closing the slots
+// has waited for all work that was not yet being prepared, and the rest has a fence row that is not committed.
+func (t *slotTx) Drain(ctx context.Context, _ shard.Range) error {
+	conn, err := t.work.store.outcomes.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	end := bytes.Repeat([]byte{0xff}, len(keelwright.ID{})+1)
+	earlier, err := uncommitted(ctx, conn, nil, end)
+	for polls := 0; len(earlier) > 0 && err == nil; polls++ {
+		if polls == drainPolls || sqlstore.Sleep(ctx, drainPoll) != nil {
+			return keelwright.ErrConflict
+		}
+		var now []keelwright.Part
+		now, err = uncommitted(ctx, conn, nil, end)
+		earlier = slices.DeleteFunc(earlier, func(p keelwright.Part) bool { return !slices.Contains(now, p) })
+	}
+	return err
+}
+
+func (t *slotTx) copy(ctx context.Context, f func(context.Context, SlotCopier, Tx) error) error {
+	copier := t.work.store.copier
+	if copier == nil {
+		return keelwright.Decline("its store was opened without mysql.WithSlotCopier")
+	}
+	return t.work.handle(ctx, func(ctx context.Context, tx Tx) error { return f(ctx, copier, tx) })
+}
+
+func (t *slotTx) Read(ctx context.Context, slots shard.Range, from string, limit int) (rows []shard.Row, err error) {
+	err = t.copy(ctx, func(ctx context.Context, c SlotCopier, tx Tx) error {
+		found, err := c.ReadSlots(ctx, tx, int(slots.First), int(slots.Last), from, limit)
+		for _, row := range found {
+			rows = append(rows, shard.Row(row))
+		}
+		return err
+	})
+	return rows, err
+}
+
+func (t *slotTx) Write(ctx context.Context, rows []shard.Row) error {
+	return t.copy(ctx, func(ctx context.Context, c SlotCopier, tx Tx) (err error) {
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = c.WriteRow(ctx, tx, SlotRow(rows[i]))
+		}
+		return err
+	})
+}
+
+func (t *slotTx) Delete(ctx context.Context, slots shard.Range) error {
+	return t.copy(ctx, func(ctx context.Context, c SlotCopier, tx Tx) error {
+		return c.DeleteSlots(ctx, tx, int(slots.First), int(slots.Last))
+	})
+}

@@ -1,0 +1,96 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+var (
+	_ shard.Store = (*Store)(nil)
+	_ shard.Work  = (*work)(nil)
+)
+
+// PostgreSQL lets newcomers share a row ahead of a writer that waits, so a busy slot could never be closed under
+// FOR SHARE. A lock on the key alone lets the record change, and keeps out only the drain. A prepared transaction keeps it.
+var slotStatements = sqlwork.SlotStatements{
+	Literal: `decode('%x', 'hex')`,
+	Share:   `SELECT k, value FROM keelwright_claim WHERE k = $1 FOR KEY SHARE`,
+	Lock:    `SELECT k, value FROM keelwright_claim WHERE k IN (%s) ORDER BY k FOR NO KEY UPDATE`,
+	Add:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT DO NOTHING`,
+	Put:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT (k) DO UPDATE SET value = excluded.value, stamp = excluded.stamp`,
+}
+
+// drainSlots replaces the rows, so that a statement which saw one open, and is only now about to lock it, finds nothing.
+const drainSlots = `WITH gone AS (DELETE FROM keelwright_claim WHERE k IN (%s) RETURNING *) INSERT INTO keelwright_claim SELECT * FROM gone RETURNING k, value`
+
+func (s *Store) outsideWork(f func(sqlwork.Querier) error) error {
+	db := stdlib.OpenDBFromPool(s.outcomes)
+	defer db.Close()
+	return f(db)
+}
+
+// InitSlots is for [keelwright.Serve].
+func (s *Store) InitSlots(ctx context.Context, record []byte) error {
+	return s.outsideWork(func(db sqlwork.Querier) error { return slotStatements.Init(ctx, db, record) })
+}
+
+// ReadSlots is for [keelwright.Serve].
+func (s *Store) ReadSlots(ctx context.Context) (records [][]byte, err error) {
+	err = s.outsideWork(func(db sqlwork.Querier) (err error) {
+		records, err = slotStatements.Read(ctx, db)
+		return err
+	})
+	return records, err
+}
+
+// Slots implements [shard.Work].
+func (w *work) Slots() shard.Tx {
+	t := &slotTx{sqlwork.SlotTx{SlotStatements: slotStatements, Session: w.Session, Before: w.asTheStore, Outside: w.store.outsideWork}}
+	t.Copier = t
+	return t
+}
+
+// A slotTx copies by three functions that the application has created in the store's schema, whatever its own language.
+type slotTx struct{ sqlwork.SlotTx }
+
+func (t *slotTx) Drain(ctx context.Context, slots shard.Range) error {
+	_, err := t.ForSlots(ctx, drainSlots, slots)
+	return err
+}
+
+func (t *slotTx) Read(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error) {
+	return t.call(ctx, `SELECT key, data::text FROM keelwright_read_slots($1::int, $2::int) WHERE key COLLATE "C" >= $3 OR key IS NULL ORDER BY key COLLATE "C" LIMIT $4`,
+		int(slots.First), int(slots.Last), from, limit)
+}
+
+func (t *slotTx) Write(ctx context.Context, rows []shard.Row) error {
+	var keys, data []string
+	for _, row := range rows {
+		keys, data = append(keys, string(row.Key)), append(data, string(row.Value))
+	}
+	_, err := t.call(ctx, `SELECT '', keelwright_write_row(key, data::jsonb)::text FROM unnest($1::text[], $2::text[]) AS given (key, data)`, keys, data)
+	return err
+}
+
+func (t *slotTx) Delete(ctx context.Context, slots shard.Range) error {
+	_, err := t.call(ctx, `SELECT '', keelwright_delete_slots($1::int, $2::int)::text`, int(slots.First), int(slots.Last))
+	return err
+}
+
+// call declines for an error that is the function's own, so that the command stops and shows it.
+func (t *slotTx) call(ctx context.Context, query string, args ...any) ([]shard.Row, error) {
+	rows, err := t.Query(ctx, query, args...)
+	if state := sqlState(err); state != "" && !errors.Is(err, keelwright.ErrConflict) {
+		switch state[:2] {
+		case "22", "23", "42", "P0": // bad data, a constraint, a missing function or grant, and a RAISE
+			return nil, keelwright.Decline("%v", err)
+		}
+	}
+	return rows, err
+}
