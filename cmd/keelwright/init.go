@@ -38,7 +38,7 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 For production, give six acceptors, two in each of three zones. Any four then decide, and no
 lock waits for a zone that is lost. Three also keep deciding, but a transaction can keep its
 locks for as long as one of them and one of its services are both down. Each acceptor needs
-its port open for UDP (commits) and TCP (the admin API).`,
+its port open for UDP and TCP.`,
 		Example: `  keelwright init prod --services vessel,yard,customs,billing \
       --acceptors 10.0.1.1:7400@east,10.0.1.2:7400@east \
       --acceptors 10.0.2.1:7400@west,10.0.2.2:7400@west \

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -100,6 +101,7 @@ func (r statusReport) print(w io.Writer) {
 	t.Flush()
 	r.printSlack(w)
 	r.printServices(w)
+	r.printOverTCP(w)
 	r.printOffenders(w)
 	printSilent(w, r.Acceptors)
 }
@@ -192,6 +194,29 @@ func (r statusReport) printServices(w io.Writer) {
 			latency = milliseconds(s.Latency)
 		}
 		t.row(s.Name, s.State, latency, s.InFlight, s.Limit, list(s.ConnectedTo))
+	}
+	t.Flush()
+}
+
+func (r statusReport) printOverTCP(w io.Writer) {
+	sessions, acceptors := map[string]int{}, map[string][]uint16{}
+	for _, a := range r.Acceptors {
+		if a.View == nil {
+			continue
+		}
+		for holder, n := range a.View.OverTCP {
+			sessions[holder] += n
+			acceptors[holder] = append(acceptors[holder], a.Acceptor)
+		}
+	}
+	if len(sessions) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nThese are on TCP, because UDP gets no answer:")
+	t := newTable(w)
+	t.row("HOLDER", "SESSIONS", "WITH ACCEPTORS")
+	for _, holder := range slices.Sorted(maps.Keys(sessions)) {
+		t.row(holder, sessions[holder], list(acceptors[holder]))
 	}
 	t.Flush()
 }

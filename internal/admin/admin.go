@@ -49,6 +49,9 @@ type Status struct {
 	Peers    []Peer    `json:"peers"`
 	Services []Service `json:"services"`
 
+	// OverTCP counts the sessions that are on TCP, by the holder of their credential.
+	OverTCP map[string]int `json:"over_tcp,omitempty"`
+
 	Clients      int `json:"clients"`
 	InFlight     int `json:"in_flight"`
 	OpenEpochs   int `json:"open_epochs"`

@@ -3,10 +3,15 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/transport"
 )
 
 // maxConnections keeps unauthenticated peers from using up the file descriptors that the log needs.
@@ -17,6 +22,8 @@ const maxConnections = 256
 // that has the most, among those on which no admin has made a request.
 type Listener struct {
 	net.Listener
+	// Divert, if set, is given each connection that begins with [transport.StreamMark], and reports whether it had room.
+	Divert func(net.Conn) bool
 
 	mu    sync.Mutex
 	conns []*connection // oldest first
@@ -28,6 +35,8 @@ type connection struct {
 	listener *Listener
 	host     netip.Addr
 	admin    bool // guarded by the listener's mu
+	begun    bool // its first byte has been read
+	diverted atomic.Bool
 }
 
 // NewListener wraps a plain TCP listener.
@@ -79,11 +88,41 @@ func (l *Listener) add(c *connection) (victim *connection) {
 	return victim
 }
 
+func (c *connection) Read(b []byte) (int, error) {
+	if c.begun || c.listener.Divert == nil {
+		return c.Conn.Read(b)
+	}
+	n, err := c.Conn.Read(b[:min(len(b), 1)])
+	if c.begun = n > 0; !c.begun || b[0] != transport.StreamMark {
+		return n, err
+	}
+	if err := c.SetDeadline(time.Time{}); err != nil {
+		return 0, err
+	}
+	c.diverted.Store(true)
+	if l := c.listener; !l.Divert(c.Conn) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.shed++
+	}
+	return 0, io.EOF
+}
+
+// Write keeps TLS from saying anything on a connection that was diverted.
+func (c *connection) Write(b []byte) (int, error) {
+	if c.diverted.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
+}
+
 func (c *connection) Close() error {
 	l := c.listener
 	l.mu.Lock()
 	l.conns = slices.DeleteFunc(l.conns, func(x *connection) bool { return x == c })
-	l.mu.Unlock()
+	if l.mu.Unlock(); c.diverted.Load() {
+		return nil
+	}
 	return c.Conn.Close()
 }
 

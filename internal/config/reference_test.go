@@ -18,7 +18,7 @@ var meanings = map[string]string{
 	"acceptors.address":           "Its `HOST:PORT`. Any one listed acceptor that runs tells of the rest.",
 	"acceptors.zone":              "A name for machines that may fail together. Optional.",
 	"acceptors.generation":        "It rises each time that `keelwright replace` gives the acceptor a new machine.",
-	"server.listen":               "The `HOST:PORT` to listen on, with UDP for commits and TCP for the admin API. By default, the acceptor's own address.",
+	"server.listen":               "The `HOST:PORT` to listen on, for both UDP and TCP. By default, the acceptor's own address.",
 	"server.dir":                  "The data directory. A relative path starts at the profile's folder.",
 	"server.retention":            fmt.Sprintf("How long outcomes can be looked up. By default, `%v`.", DefaultRetention),
 	"server.vote_deadline":        fmt.Sprintf("How long a service has to vote. By default `%v`, and at most `%v`.", DefaultVoteDeadline, MaxVoteDeadline),

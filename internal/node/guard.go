@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -170,4 +171,14 @@ func sleep(ctx context.Context, loop *transport.Loop, wake <-chan struct{}) bool
 	case <-loop.After(guardInterval):
 	}
 	return ctx.Err() == nil
+}
+
+// OverTCP returns the holder of each guarded session that is on TCP.
+func (n *Node) OverTCP() (holders []string) {
+	for p := range n.credentials {
+		if o := n.outboxes.Get(protocol.Peer(p)); o != nil && n.Endpoint.OverTCP(p) {
+			holders = append(holders, o.holder)
+		}
+	}
+	return holders
 }

@@ -30,6 +30,7 @@ type dial struct {
 	urgent   bool    // locks may be waiting for it: it has had a session, or was hurried
 	renewing bool    // the session is to be replaced
 	refusal  refusal // that ended the last session, if any
+	fallback
 }
 
 // A Call is a dial, as its owner holds it. The zero Call is one that has been hung up.
@@ -77,9 +78,10 @@ func (d *dial) answered() bool { return d.attempt != nil && d.attempt.expects !=
 
 func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
 	if d.answered() && now-d.attempt.steppedAt >= handshakeTimeout {
+		d.fullKnocks = true
 		d.fail(now, errHandshakeTimeout)
 	}
-	if d.session != nil && !d.renewing {
+	if d.served() && !OverTCP(d.session.addr) {
 		return Never
 	}
 	if d.attempt == nil {
@@ -98,6 +100,9 @@ func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
 
 func (d *dial) resendAt(leastGap time.Duration) time.Duration {
 	x := d.attempt
+	if d.served() && !d.answered() {
+		return (x.sentAt + slowKnockGap).Truncate(keepalive / 2) // to share a keepalive's wake-up
+	}
 	return max(x.calledAt, x.sentAt+max(leastGap, min(minFlightGap+(x.sentAt-x.began)/16, maxFlightGap)))
 }
 
@@ -107,7 +112,7 @@ func (d *dial) send(now time.Duration) {
 	x.sentAt = now
 	switch x.expects {
 	case kindCookie:
-		d.e.sendControl(x.addr, kindKnock, x.id, x.cookie[:])
+		d.knock(now)
 	case kindReply:
 		x.sendFlight(d.e, now, kindHello)
 	case kindData:
@@ -115,7 +120,7 @@ func (d *dial) send(now time.Duration) {
 	}
 }
 
-func (d *dial) receive(now time.Duration, k kind, body, packet []byte) bool {
+func (d *dial) receive(now time.Duration, from netip.AddrPort, k kind, body, packet []byte) bool {
 	x := d.attempt
 	switch {
 	case k == kindReset:
@@ -124,7 +129,7 @@ func (d *dial) receive(now time.Duration, k kind, body, packet []byte) bool {
 		return x.wait(now, body)
 	case k != x.expects || len(body) < cookieSize:
 		return false
-	case k == kindCookie:
+	case k == kindCookie && d.takesCookie(from):
 		x.cookie, x.began = cookie(body), now
 		x.handshake = d.e.cfg.Handshaker.Dial(d.serverName)
 		d.step(now, nil, kindReply)
@@ -156,26 +161,30 @@ func (d *dial) step(now time.Duration, flight []byte, then kind) {
 // confirm begins the session if packet is authentic, for then the listener has
 // accepted our certificate.
 func (d *dial) confirm(now time.Duration, packet []byte) bool {
-	id, began, keys := d.attempt.id, d.attempt.began, d.keys
+	id, addr, began, keys := d.attempt.id, d.attempt.addr, d.attempt.began, d.keys
 	trial := opener{keyring: keyring{secret: keys.Secret, to: id}}
 	if _, _, ok := trial.open(d.e.frameIn[:0], packet); !ok {
 		return false
 	}
 	d.abandon()
-	s, old := newSession(d.e, now, id, d.addr, keys), d.session
+	d.noteSession(addr)
+	s, old := newSession(d.e, now, id, addr, keys), d.session
 	s.dial, s.began, d.session, d.failures, d.renewing = d, began, s, 0, false
 	if d.e.establish(now, s, keys.Peer); old != nil {
 		d.e.end(old, errClosed)
 	}
-	return s.over != nil || d.e.receiveData(now, s, packet)
+	return s.over != nil || d.e.receiveData(now, s, addr, packet)
 }
 
 func (d *dial) fail(now time.Duration, err error) {
 	d.e.stats.HandshakeFailures++
-	if d.failures == 0 {
-		d.e.cfg.Logger.Warn("cannot connect; still trying", "name", d.serverName, "address", d.addr, "error", err)
+	if d.abandon(); d.served() {
+		d.retryAt = now + handshakeTimeout
+		return
 	}
-	d.abandon()
+	if d.failures == 0 {
+		d.warn(err)
+	}
 	d.retryAt = now + min(minRedialGap<<min(d.failures, 8), maxRedialGap)
 	d.failures++
 }

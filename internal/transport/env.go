@@ -12,7 +12,9 @@ import (
 type Env struct {
 	// ListenUDP opens a Loop's socket. An empty addr means any port.
 	ListenUDP func(addr string) (*net.UDPConn, error)
-	// Intercept returns what a Loop should write to in place of its socket.
+	// DialTCP connects to a listener that does not answer over UDP.
+	DialTCP func(context.Context, netip.AddrPort) (net.Conn, error)
+	// Intercept returns what a Loop should write to in place of its socket and its TCP connections.
 	Intercept func(socket PacketWriter) PacketWriter
 	// Deliver returns what a Loop should call in place of its Handler.
 	Deliver func(*Loop, Handler) Handler
@@ -46,6 +48,11 @@ func EnvFrom(ctx context.Context) Env {
 	env, _ := ctx.Value(envKey{}).(Env)
 	if env.ListenUDP == nil {
 		env.ListenUDP = listenUDP
+	}
+	if env.DialTCP == nil {
+		env.DialTCP = func(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", to.String())
+		}
 	}
 	if env.Intercept == nil {
 		env.Intercept = func(socket PacketWriter) PacketWriter { return socket }

@@ -20,3 +20,18 @@ func (e *Endpoint) Coalesce(interval, until time.Duration) {
 
 // SayCrowded has the Endpoint tell its peers that its machine is short of CPU.
 func (e *Endpoint) SayCrowded() { e.shortOfCPU = true }
+
+const MaxUnproven, TCPLeadNeeded = maxUnproven, tcpLeadNeeded
+
+// Unproven returns how many connections no session uses.
+func (l *Loop) Unproven() (n int) {
+	ss := l.endpoint.streams
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for _, s := range ss.byAddr {
+		if len(s.sessions) == 0 {
+			n++
+		}
+	}
+	return n
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ const (
 type Port struct {
 	origin     time.Time // of their clocks
 	conns      []*net.UDPConn
+	streams    *streams
 	forFirst   func(*x509.Certificate) bool
 	loops      [MaxShards]atomic.Pointer[Loop]
 	together   together
@@ -40,7 +42,7 @@ type Port struct {
 	sessions, accounts atomic.Int64 // in all the shards; an account counts while it has a session
 	coalescingUntil    atomic.Int64 // every shard says until then that the listener coalesces
 
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	pinned []sessionID
 }
 
@@ -55,10 +57,12 @@ func OpenPort(ctx context.Context, addr string, wanted int, forFirst func(*x509.
 	if wanted > 1 {
 		others, unsplit = sharePort(first, min(wanted, MaxShards)-1)
 	}
-	return &Port{
+	p = &Port{
 		origin: time.Now(), conns: append([]*net.UDPConn{first}, others...), forFirst: forFirst,
 		handshakes: make(chan struct{}, HandshakeThreads(runtime.GOMAXPROCS(0))),
-	}, unsplit, nil
+	}
+	p.streams = newStreams(p, EnvFrom(ctx))
+	return p, unsplit, nil
 }
 
 // Shards is the number of sockets.
@@ -122,6 +126,19 @@ func (p *Port) moveToFirst(x *exchange, keys *Keys) error {
 		_ = first.endpoint.accept(now, x, keys) // a dialer that has used an id twice hears nothing, and tries again
 	})
 	return nil
+}
+
+// shardOf does for a packet from a TCP connection what the kernel does for the others.
+func (p *Port) shardOf(id sessionID) int {
+	if id.dialer() || p.Shards() == 1 {
+		return 0
+	}
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if slices.Contains(p.pinned, id) {
+		return 0
+	}
+	return 1 + int(uint32(id>>32)%uint32(p.Shards()-1))
 }
 
 // stretch is how much less often a busy listener polls. While it coalesces, machines are short of CPU, and each of its turns

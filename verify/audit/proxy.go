@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -144,12 +145,18 @@ func (p *proxy) front(name string, public, private netip.AddrPort) {
 
 func splice(in net.Conn, to netip.AddrPort) {
 	defer in.Close()
+	// Only the admin API, which is TLS, may pass. Packets over TCP would get round the cuts.
+	const tlsHandshake = 22
+	from := bufio.NewReader(in)
+	if first, err := from.Peek(1); err != nil || first[0] != tlsHandshake {
+		return
+	}
 	out, err := net.Dial("tcp", to.String())
 	if err != nil {
 		return
 	}
 	go func() {
-		io.Copy(out, in)
+		io.Copy(out, from)
 		out.Close()
 	}()
 	io.Copy(in, out)

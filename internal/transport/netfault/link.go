@@ -19,6 +19,7 @@ type Conditions struct {
 	Delay     time.Duration // added to every packet
 	Jitter    time.Duration // a further delay, uniform from zero up to this
 	Cut       bool          // nothing passes
+	NoUDP     bool          // only TCP passes; a [Network] applies it, and a Link does not
 }
 
 // A Link decides the fate of each packet sent in one direction. It has no

@@ -1,11 +1,13 @@
 // Package netfault gives one lab process a faulty network and wall clock.
 //
 // Every lab process has a loopback address of its own, so a link is a pair of
-// addresses. Faults are applied by the sender, to real UDP packets, below the
-// transport's encryption and loss recovery.
+// addresses. Faults are applied by the sender, to real packets, below the
+// transport's encryption and loss recovery. A packet for a TCP connection meets the same faults
+// before it is framed, so TCP is no way round them.
 package netfault
 
 import (
+	"context"
 	"hash/fnv"
 	"maps"
 	"net"
@@ -43,6 +45,9 @@ func New(ip netip.Addr, seed uint64) *Network {
 func (n *Network) Env() transport.Env {
 	return transport.Env{
 		ListenUDP: n.listen,
+		DialTCP: func(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: n.ip.AsSlice()}}).DialContext(ctx, "tcp", to.String())
+		},
 		Intercept: func(socket transport.PacketWriter) transport.PacketWriter {
 			return &writer{network: n, socket: socket}
 		},
@@ -89,7 +94,7 @@ func (n *Network) conditions(to netip.Addr) Conditions {
 func (n *Network) fate(p transport.Packet, now time.Time, delays []time.Duration) []time.Duration {
 	n.packets.Add(1)
 	n.bytes.Add(uint64(len(p.Data)))
-	to := p.Addr.Addr().Unmap()
+	to := transport.Plain(p.Addr).Addr()
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -99,6 +104,9 @@ func (n *Network) fate(p transport.Packet, now time.Time, delays []time.Duration
 		name.Write([]byte(n.ip.String() + ">" + to.String()))
 		link = NewLink(n.conditions(to), n.seed, name.Sum64())
 		n.links[to] = link
+	}
+	if link.NoUDP && !transport.OverTCP(p.Addr) {
+		return delays
 	}
 	return link.FateAt(now.Sub(n.born), delays)
 }

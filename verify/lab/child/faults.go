@@ -24,7 +24,7 @@ func (c *child) apply(at time.Duration) time.Duration {
 	for to, link := range conditions.Links {
 		links[c.setup.Node(to, c.plan.Processes[to]).Address.Addr()] = netfault.Conditions{
 			Loss: link.Loss, LossBurst: link.LossBurst, LossSlot: link.LossSlot.Duration, Duplicate: link.Duplicate, Reorder: link.Reorder,
-			Delay: link.Delay.Duration, Jitter: link.Jitter.Duration, Cut: link.Cut,
+			Delay: link.Delay.Duration, Jitter: link.Jitter.Duration, Cut: link.Cut, NoUDP: !link.UDP,
 		}
 	}
 	if c.setup.spread() {

@@ -68,6 +68,7 @@ type NetworkChange struct {
 	Delay     *Duration `toml:"delay,omitempty" json:"delay,omitempty"`
 	Jitter    *Duration `toml:"jitter,omitempty" json:"jitter,omitempty"`
 	ZoneDelay *Duration `toml:"zone_delay,omitempty" json:"zone_delay,omitempty"`
+	UDP       *bool     `toml:"udp,omitempty" json:"udp,omitempty"`
 }
 
 // With returns n after the change.
@@ -80,6 +81,7 @@ func (n Network) With(c NetworkChange) Network {
 	assign(&n.Delay, c.Delay)
 	assign(&n.Jitter, c.Jitter)
 	assign(&n.ZoneDelay, c.ZoneDelay)
+	assign(&n.UDP, c.UDP)
 	return n
 }
 

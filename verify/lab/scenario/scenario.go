@@ -100,6 +100,7 @@ type Network struct {
 	Delay     Duration `toml:"delay" json:"delay"`
 	Jitter    Duration `toml:"jitter" json:"jitter"`
 	ZoneDelay Duration `toml:"zone_delay" json:"zone_delay"`
+	UDP       bool     `toml:"udp" json:"udp"`
 }
 
 // A Duration is a [time.Duration] written as text, such as "1.5s". It is a struct so that a bare
@@ -128,7 +129,7 @@ func Default() *Scenario {
 			Rate: 30000, Arrivals: "poisson", Participants: []int{2, 8}, ServiceSkew: 0.9,
 			Keys: 100000, KeySkew: 0.99, Locking: "escrow", PayloadBytes: 64, VoteNo: 0.01, Style: Batch,
 		},
-		Network: Network{LossBurst: 1},
+		Network: Network{LossBurst: 1, UDP: true},
 	}
 }
 

@@ -55,6 +55,7 @@ func (s *Scenario) Validate() error {
 	s.Load.validate(p, s.Cluster)
 	p.where = "network."
 	s.Network.validate(p)
+	p.require(s.Network.UDP || s.Cluster.System != "2pc", "udp must be true for the system 2pc")
 	if len(p.errs) > 0 {
 		return errors.Join(p.errs...) // events are judged against the sections above
 	}
@@ -62,6 +63,7 @@ func (s *Scenario) Validate() error {
 	for i, e := range s.Events {
 		p.where = fmt.Sprintf("event %d (%s): ", i+1, e.Do)
 		e.validate(p, s)
+		p.require(e.UDP == nil || s.Cluster.System != "2pc", "udp cannot be set for the system 2pc")
 		crashes := e.Do == PowerLoss || slices.ContainsFunc(e.Target, func(sel Selector) bool { return sel.Kind == Database })
 		p.require(!crashes || !s.Cluster.OneServer, "with one_server there can be no power-loss, nor a fault in a database")
 		occurrences++
@@ -106,7 +108,7 @@ func (c Cluster) validate(p *problems) {
 	p.require(!c.Modelled() || c.System != "2pc-etcd", `disk = "own" cannot be applied to 2pc-etcd: the lab cannot slow etcd's syncs`)
 	within(p, "tcp_rto_min", c.TCPRTOMin.Duration, 0, time.Second)
 	p.require(c.TCPRTOMin.Duration%time.Millisecond == 0, "tcp_rto_min must be a whole number of milliseconds")
-	p.require(c.TCPRTOMin.Duration == 0 || c.System == "2pc-etcd", "tcp_rto_min applies only to 2pc-etcd: the other systems do not use TCP")
+	p.require(c.TCPRTOMin.Duration == 0 || c.System == "2pc-etcd", "tcp_rto_min applies only to 2pc-etcd")
 	within(p, "sync_time", c.SyncTime.Duration, 0, time.Second)
 	within(p, "acceptors", c.Acceptors, 1, 15)
 	p.require(c.Acceptors%2 == 1 || c.Acceptors == 4 || c.Acceptors == 6, "acceptors is %d, and must be odd, or 4 or 6", c.Acceptors)

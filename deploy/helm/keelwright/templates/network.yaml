@@ -28,7 +28,7 @@ spec:
         - podSelector:
             matchLabels: {{- include "keelwright.selector" . | nindent 14 }}
     {{- with .Values.networkPolicy.clients }}
-    - ports: [{port: 7400, protocol: UDP}] # TCP is the admin API, for which they have no use
+    - ports: [{port: 7400, protocol: UDP}, {port: 7400, protocol: TCP}] # they use TCP where UDP does not pass
       from: {{ toJson . }}
     {{- end }}
     {{- with .Values.networkPolicy.metrics }}
