@@ -35,7 +35,7 @@ const (
 // An Acceptor is one member of the cluster.
 type Acceptor struct {
 	ID      uint16 `toml:"id"`      // 16 times its group, plus its number there from 0
-	Address string `toml:"address"` // host:port; UDP for commits, TCP for the admin API
+	Address string `toml:"address"` // host:port, for both UDP and TCP
 
 	Zone       string `toml:"zone,omitempty"`       // machines that may fail together
 	Generation uint64 `toml:"generation,omitempty"` // rises when its machine is replaced
