@@ -74,6 +74,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## The network
 
+- [tcp](tcp.md): Where UDP does not pass, the same packets travel over TCP.
 - [transport-libraries](transport-libraries.md): The transport and the codec, measured against quic-go, kcp-go, pion/dtls and protobuf.
 - [transport-handshake](transport-handshake.md): The handshake is TLS 1.3, carried in datagrams.
 - [transport-loop](transport-loop.md): Whichever goroutine is woken takes the turn.
