@@ -1,7 +1,9 @@
 package sqlstore
 
 import (
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -21,6 +23,9 @@ const (
 	waitingAfter = 2 * time.Millisecond // a handler that has run for so long counts as a waiter
 	alertFor     = time.Second          // after a conflict
 	freeWaiters  = 8                    // half of a PostgreSQL store's connections
+
+	// Rows are scarce if so many prepares have met conflicts, and at least one in scarceShare.
+	scarceConflicts, scarceShare = 3, 20
 )
 
 // Waits decides how long a part may wait for a row. No database sees a deadlock between services, so a time-out must end it.
@@ -35,12 +40,35 @@ type Waits struct {
 	mu           sync.Mutex
 	began        map[*time.Time]uint64 // the priority of each running handler, by when it began
 	lastConflict time.Time
+
+	ended, conflicts atomic.Int64 // prepares
 }
 
 // Ranked lengthens a wait by a half for each retry, and by up to a half more for the random part of a priority. That is the same
 // in every service, so of two transactions in a deadlock one gives up first, and the other goes on.
 func Ranked(wait time.Duration, priority uint64) time.Duration {
 	return wait + time.Duration(float64(min(wait, WorkWait))*min(float64(priority)/(1<<57), 4))
+}
+
+func (w *Waits) limit(priority uint64) time.Duration {
+	if priority>>56 >= flow.RetriesBeforeOrder {
+		return max(Ranked(w.Longest, priority), min(orderedFactor*w.Longest, orderedFactor*LongestWait))
+	}
+	return Ranked(w.Longest, priority)
+}
+
+var errBehindWaiters = fmt.Errorf("%w: it waited too long for a connection, behind parts that were waiting for rows", keelwright.ErrConflict)
+
+// Queue is called before a part waits for a connection, and its result once it has one. Meanwhile the transaction's other parts hold their rows.
+// If rows are scarce, that makes more waiters and a longer queue. So such a wait is a conflict too, which tells every client at once to send less.
+func (w *Waits) Queue(priority uint64) (check func() error) {
+	began, ended, conflicts := time.Now(), w.ended.Load(), w.conflicts.Load()
+	return func() error {
+		if n := w.conflicts.Load() - conflicts; n >= scarceConflicts && n*scarceShare >= w.ended.Load()-ended && time.Since(began) > 2*w.limit(priority) {
+			return errBehindWaiters
+		}
+		return nil
+	}
 }
 
 // Begin returns how long a handler that is about to run may wait. Call end when it has returned.
@@ -56,10 +84,7 @@ func (w *Waits) Begin(priority uint64) (wait time.Duration, end func()) {
 			}
 		}
 	}
-	if wait = Ranked(w.Longest, priority); priority>>56 >= flow.RetriesBeforeOrder {
-		wait = max(wait, min(orderedFactor*w.Longest, orderedFactor*LongestWait))
-	}
-	wait >>= max(ahead-freeWaiters, 0)
+	wait = w.limit(priority) >> max(ahead-freeWaiters, 0)
 	if w.began == nil {
 		w.began = map[*time.Time]uint64{}
 	}
@@ -73,9 +98,10 @@ func (w *Waits) Begin(priority uint64) (wait time.Duration, end func()) {
 
 // Note takes whether a prepare ended in a conflict. If so, it returns the error to vote with.
 func (w *Waits) Note(conflict bool) error {
-	if !conflict {
+	if w.ended.Add(1); !conflict {
 		return nil
 	}
+	w.conflicts.Add(1)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.lastConflict = time.Now()

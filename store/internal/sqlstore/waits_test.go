@@ -53,3 +53,29 @@ func TestOfTwoPartsInADeadlockTheLowerGivesUpFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestALongWaitForAConnectionIsAConflictOnlyWhileRowsAreScarce(t *testing.T) {
+	for name, c := range map[string]struct {
+		waited             time.Duration
+		commits, conflicts int
+		retries            uint64
+		refused            bool
+	}{
+		"behind waiters":           {waited: 100 * time.Millisecond, commits: 20, conflicts: 5, refused: true},
+		"a short wait":             {waited: 10 * time.Millisecond, commits: 20, conflicts: 5},
+		"a burst":                  {waited: time.Second, commits: 500, conflicts: 5},
+		"a retry that is in order": {waited: 100 * time.Millisecond, commits: 20, conflicts: 5, retries: 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := Waits{Longest: LongestWait}
+			check := w.Queue(c.retries << 56)
+			for i := range c.commits + c.conflicts {
+				_ = w.Note(i < c.conflicts)
+			}
+			time.Sleep(c.waited)
+			if err := check(); (err != nil) != c.refused {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
