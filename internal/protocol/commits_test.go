@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
@@ -313,7 +312,7 @@ func TestNoKeyIsFreeWhileASlowAcceptorMayYetAnswer(t *testing.T) {
 // The old server has done a job, whose result comes only after the new one has been checked.
 func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
 	t.Parallel()
-	part := nthPart(1)
+	part := protocol.Part{ID: vesselAlone.ID(protocol.Epoch{}), Service: "vessel"}
 	for name, job := range map[string]struct {
 		request protocol.Message
 		result  func(*participant.Participant, protocol.Time)
@@ -322,7 +321,7 @@ func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
 			p.Prepared(now, part, nil)
 		}},
 		"an inquiry": {protocol.Inquiry{ID: part.ID, Service: part.Service}, func(p *participant.Participant, now protocol.Time) {
-			p.Recovered(now, part, protocol.Record{State: protocol.PartHeld}, true)
+			p.Recovered(now, part, protocol.Record{State: protocol.PartHeld, Roster: vesselAlone}, true)
 		}},
 	} {
 		for _, failsOver := range []bool{false, true} {
@@ -330,6 +329,7 @@ func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
 			n := c.serveVolume(volume{}, 0)
 			p := n.Machine.(*participant.Participant)
 			c.heal()
+			c.open(part.ID.Epoch)
 			if c.hand(c.acceptors[0], n, job.request); failsOver {
 				p.FailedOver()
 			}
@@ -337,7 +337,7 @@ func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
 			job.result(p, c.now)
 			n.step()
 			p.Synced(c.now)
-			if voted := c.isAYesInFlight(); voted == failsOver {
+			if voted := c.untilAYes(); voted == failsOver {
 				t.Errorf("%s: whether the store has failed over is %t, and so is whether it votes prepared", name, voted)
 			}
 		}
@@ -385,24 +385,6 @@ func TestAVoteIsNotRepeatedForAPartThatTheStoreHasLost(t *testing.T) {
 			if voted := c.isAYesInFlight(); voted == lost || !n.speaks() {
 				t.Errorf("after %s, whether the part is lost is %t, whether it votes prepared is %t, and whether it serves is %t", sign, lost, voted, n.speaks())
 			}
-		}
-	}
-}
-
-// As in TestALostCommitIsFoundThoughItIsSavedOnlyAfterTheStart. Either the key must wait, or the commit must be turned away.
-func TestNoLostPartCommitsOnceItsKeyHasBeenFree(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, "core-270")
-	c, data, id := newContest(1, 1), volume{}, nthPart(1).ID
-	first := c.serveVolume(data, 0)
-	c.heal()
-	c.remove(first)
-	paused, others, next := c.acceptors[0], c.acceptors[1:], c.serveVolume(data, 0)
-	c.runAmong(time.Second, others)
-	for _, a := range others {
-		c.hand(paused, a, protocol.Phase2a{ID: id, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: []string{"vessel"}}}})
-		if _, accepted := a.log[len(a.log)-1].(protocol.Phase2a); accepted && next.hasEveryKey() {
-			t.Errorf("acceptor %d has accepted the commit of a lost part, whose key is free", a.who.Member)
 		}
 	}
 }
@@ -522,21 +504,6 @@ func TestOlderCommitsThatArePassedOnPushOutNoLaterOne(t *testing.T) {
 		defer c.heal()
 		return c.serveVolume(data, 0)
 	})
-}
-
-// To refuse a late proposal would not be enough, since no other member is ever sent this one.
-func TestNoClosingCommitsALostPartOnceItsKeyHasBeenFree(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, "core-270")
-	data := volume{}
-	c, part := acceptedAlone(data)
-	next := c.serveVolume(data, 0)
-	c.runAmong(time.Second, c.acceptors[1:])
-	wasFree := next.hasEveryKey()
-	c.runReaching(time.Minute, c.acceptors[1:])
-	if list, _ := c.acceptors[1].List(part.ID.Epoch); wasFree && list.Outcome(part.ID.Digest) == protocol.Committed {
-		t.Error("a lost part has committed after its key was free")
-	}
 }
 
 // The acceptor had missed the commit, and a lookup brings it there after the restore.

@@ -100,6 +100,7 @@ type (
 		Position uint64 // in the acceptor's log, up to which the answer goes
 		Total    uint32 // of the parts in all the pieces
 		Parts    []Part
+		Shown    bool // those in this piece have been shown, and may never have had a vote
 	}
 
 	// Cover asks a participant to raise its mark, so that the acceptor can drop its services' commits up to a position.
@@ -110,7 +111,10 @@ type (
 
 	// Show asks an acceptor to list a part that the participant's store holds, before any vote for it is sent.
 	// It goes only to one whose [Board] has Lists.
-	Show struct{ Part }
+	Show struct {
+		Part
+		Roster Roster // which proves that the service takes part
+	}
 
 	// Shown answers a Show, once the part is listed on disk or its outcome is known.
 	Shown struct{ Part }

@@ -73,6 +73,7 @@ func (p *participant) checkServed() {
 	if s.lostACommit && p.machine.HasEveryKey() && !slices.ContainsFunc(s.replicas, hasWord) {
 		p.w.violate("one commit for each key", "%s has lost a commit, and would call its key free without an operator's word", p.name)
 	}
+	p.checkLostKeys()
 	if p.spoke || !p.machine.SpeaksForItsServices() {
 		return
 	}

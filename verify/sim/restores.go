@@ -122,6 +122,7 @@ func (s *store) goBackTo(b backup) {
 		}
 		w.counters[commitsLost] += uint64(max(0, n-b.applied[part]))
 	}
+	s.noteLostKeys(b)
 	for i := range b.held {
 		b.held[i].since = w.now
 	}

@@ -140,18 +140,22 @@ func (bd *binder) listCommits(s *session) {
 		return
 	}
 	s.listed = s.post.Check
+	var shown []protocol.Part
 	parts := bd.votesInHand(s.Services)
 	for _, name := range s.Services {
-		for id := range bd.commitsOf(name).All() {
-			parts = append(parts, protocol.Part{ID: id, Service: name})
-		}
+		parts, shown = bd.commitsOf(name).Parts(name, parts, shown)
 	}
-	s.account.marks.Spend(bd.now, markRate, moveCost+listedPartCost*len(parts))
-	m := protocol.Commits{Check: s.listed, Board: s.board.Version, By: bd.disk.Incarnation(), Position: bd.log.written, Total: uint32(len(parts))}
-	if len(parts) == 0 {
+	total := len(parts) + len(shown)
+	s.account.marks.Spend(bd.now, markRate, moveCost+listedPartCost*total)
+	m := protocol.Commits{Check: s.listed, Board: s.board.Version, By: bd.disk.Incarnation(), Position: bd.log.written, Total: uint32(total)}
+	if total == 0 {
 		bd.answer(s, m)
 	}
 	for m.Parts = range slices.Chunk(parts, partsPerMessage) {
+		bd.answer(s, m)
+	}
+	m.Shown = true
+	for m.Parts = range slices.Chunk(shown, partsPerMessage) {
 		bd.answer(s, m)
 	}
 }

@@ -21,6 +21,7 @@ type Commits struct {
 
 type commit struct {
 	id       protocol.ID
+	shown    bool // by the service, before any vote; see [protocol.Show]
 	position uint64
 	logged   uint64 // the index of the latest record that has it
 }
@@ -36,7 +37,7 @@ const commitsPerRecord = protocol.MaxBodyBytes / protocol.IDBytes
 
 // Add adds nothing to a vote or to the log, since the commit's own record rebuilds it.
 func (c *Commits) Add(id protocol.ID, position uint64) {
-	c.entries = append(c.entries, commit{id, position, position})
+	c.entries = append(c.entries, commit{id: id, position: position, logged: position})
 }
 
 // All yields them with the oldest first.
@@ -49,6 +50,9 @@ func (c *Commits) All() iter.Seq[protocol.ID] {
 		}
 	}
 }
+
+// Len is how many there are.
+func (c *Commits) Len() int { return len(c.entries) }
 
 // Oldest returns the position of the first, if there is any.
 func (c *Commits) Oldest() (position uint64, ok bool) {
@@ -92,11 +96,32 @@ func CoverRecord(service string, position uint64) protocol.Request {
 	return protocol.Request{Service: service, Tag: position}
 }
 
+// ShownRecord adds a part that the service has shown. A copy of the record does not say so, which can only make a start wait longer.
+func ShownRecord(part protocol.Part) protocol.Request {
+	id := part.ID.Bytes()
+	return protocol.Request{Service: part.Service, Client: shownBy, Body: id[:]}
+}
+
+const shownBy = "s"
+
+// Parts appends them to one list if they have only been shown, and to another if not.
+func (c *Commits) Parts(service string, voted, shown []protocol.Part) (_, _ []protocol.Part) {
+	for _, e := range c.entries {
+		if part := (protocol.Part{ID: e.id, Service: service}); e.shown {
+			shown = append(shown, part)
+		} else {
+			voted = append(voted, part)
+		}
+	}
+	return voted, shown
+}
+
 // Apply takes a record that has the given index.
 func (c *Commits) Apply(record protocol.Request, index uint64) {
 	c.Cover(record.Tag)
 	for rest := record.Body; len(rest) >= protocol.IDBytes; rest = rest[protocol.IDBytes:] {
 		c.Add(protocol.IDFromBytes([protocol.IDBytes]byte(rest)), index)
+		c.entries[len(c.entries)-1].shown = record.Client == shownBy
 	}
 }
 

@@ -43,6 +43,9 @@ const (
 	// reviewPatience is how long a review may take before new work goes to other replicas, if there are any.
 	reviewPatience = time.Second
 
+	// shownFor is how long we remember having shown a part for a report, which spares a ballot's second phase the wait.
+	shownFor = 5 * time.Second
+
 	// vetoedWait is how long a part that has been vetoed goes on asking for its outcome.
 	vetoedWait = 30 * time.Second
 

@@ -26,6 +26,7 @@ func (p *Participant) FailedOver() {
 		p.unsynced.prepared = append(p.unsynced.prepared, p.syncing.prepared...)
 		p.unsynced.reports = append(p.unsynced.reports, p.syncing.reports...)
 		p.syncing.clear()
+		p.withdrawShowings()
 		for i := range p.unsynced.reports {
 			p.unsynced.reports[i].withdrawVote()
 		}

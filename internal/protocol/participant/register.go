@@ -209,6 +209,9 @@ func (p *Participant) report(f pendingReport) {
 	if f.State == protocol.PartHeld && f.Register.Outcome == protocol.Committed && (s.aborted() || f.local.aborted()) {
 		return
 	}
+	if f.State == protocol.PartHeld && p.holdsBack(f) {
+		return
+	}
 	if f.State == protocol.PartHeld && !s.pastFirstVote() && !f.local.pastFirstVote() && p.onVote != nil {
 		p.onVote(f.part, true)
 	}

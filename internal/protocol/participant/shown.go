@@ -1,0 +1,143 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package participant
+
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
+)
+
+// A part that may claim an idempotency key gets a vote of prepared only once a majority of the acceptors have listed it.
+//
+// One acceptor with the vote could commit the transaction long afterwards. If the store lost the part meanwhile, and nobody in
+// reach knew of it, the key would be given away and commit twice. But keys wait for a majority's lists, and for the outcome of
+// each listed part that the store lacks; see commits.go. To report a part as held is a vote too.
+
+// A showing is one part on its way to those lists.
+type showing struct {
+	part   protocol.Part
+	roster protocol.Roster
+	group  protocol.GroupID
+	by     protocol.Members // who has listed it
+	done   bool
+	ends   protocol.Time // when it may be forgotten, unless a vote waits
+
+	vote    *localPart
+	reports []pendingReport
+}
+
+type showings struct {
+	// ClaimsKey says whether a part claims a key. By default each with steps or results may.
+	ClaimsKey func(protocol.Prepare) bool
+
+	showing map[protocol.Part]*showing
+	inOrder []*showing // those that have waited, or that a report may need again
+}
+
+// unshown begins to show a durable part if it must be, and returns nil if it need not wait for that. local may be nil.
+func (p *Participant) unshown(part protocol.Part, roster protocol.Roster, local *localPart) *showing {
+	if local != nil && (local.mayVote || local.tx.outcome != protocol.Undecided) || p.sharing == nil || !p.sharing.counted {
+		return nil
+	}
+	sh := p.showing[part]
+	if sh == nil {
+		sh = &showing{part: part, roster: roster, group: p.Answering(part.ID.Epoch.Series)}
+		p.showing[part], p.inOrder = sh, append(p.inOrder, sh)
+		p.show(sh)
+	}
+	if sh.ends = p.Now + shownFor; sh.done {
+		return nil
+	}
+	return sh
+}
+
+// show asks the members that have yet to list a part.
+func (p *Participant) show(sh *showing) {
+	for _, a := range p.Online {
+		switch board := p.sharing.boards[a]; {
+		case sh.done, a.Group() != sh.group, sh.by.Has(a.Member()), board.Version == 0:
+		case board.Lists:
+			p.Send(a, protocol.Show{Part: sh.part, Roster: sh.roster})
+		default: // an earlier release keeps no list
+			p.onShown(a, sh.part)
+		}
+	}
+}
+
+func (p *Participant) onShown(from protocol.AcceptorID, part protocol.Part) {
+	sh := p.showing[part]
+	if sh == nil || sh.done || from.Group() != sh.group {
+		return
+	}
+	if sh.by.Add(from.Member()); sh.by.Count() < quorum.Majority(p.SizeOf(sh.group)) {
+		return
+	}
+	sh.done, sh.roster = true, nil
+	p.releaseVote(part)
+	for _, f := range sh.reports {
+		p.report(f)
+	}
+	sh.reports = nil
+}
+
+// votePrepared takes a part that is durable.
+func (p *Participant) votePrepared(s *localPart) {
+	protocol.Assert(s.tx.outcome != protocol.Aborted, "no part votes prepared after an abort")
+	if sh := p.unshown(s.part(), s.tx.roster, s); sh != nil {
+		sh.vote = s
+		return
+	}
+	p.cast(s, protocol.Vote{Prepared: true, Result: s.result})
+}
+
+// takeVote ends the wait of a part's vote, if it is waiting.
+func (p *Participant) takeVote(part protocol.Part) (s *localPart) {
+	if sh := p.showing[part]; sh != nil && sh.vote != nil {
+		s, sh.vote, sh.ends = sh.vote, nil, 0
+	}
+	return s
+}
+
+// releaseVote follows a part's being shown, or committed.
+func (p *Participant) releaseVote(part protocol.Part) {
+	if s := p.takeVote(part); s != nil {
+		s.mayVote = true
+		p.votePrepared(s)
+	}
+}
+
+// holdsBack reports whether a report of a held part has to wait. Only each asker's latest does.
+func (p *Participant) holdsBack(f pendingReport) bool {
+	sh := p.unshown(f.part, f.Roster, f.local)
+	if sh != nil {
+		sh.reports = append(slices.DeleteFunc(sh.reports, func(old pendingReport) bool { return old.askers&^f.askers == 0 }), f)
+	}
+	return sh != nil
+}
+
+// showAgain follows a board, since its sender may only now count us as serving, and each review.
+func (p *Participant) showAgain() {
+	p.inOrder = slices.DeleteFunc(p.inOrder, func(sh *showing) bool {
+		over := sh.vote == nil && p.Now >= sh.ends
+		if over {
+			delete(p.showing, sh.part)
+		}
+		return over
+	})
+	for _, sh := range p.inOrder {
+		p.show(sh)
+	}
+}
+
+// withdrawShowings follows a failover. The votes wait for the check, and the inquiries are answered when they are repeated.
+func (p *Participant) withdrawShowings() {
+	for _, sh := range p.inOrder {
+		if sh.vote != nil {
+			p.unsynced.prepared = append(p.unsynced.prepared, sh.vote)
+		}
+	}
+	clear(p.showing)
+	p.inOrder = nil
+}

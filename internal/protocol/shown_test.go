@@ -1,0 +1,173 @@
+package protocol_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+)
+
+var vesselAlone = (&protocol.Submit{Ops: []protocol.Op{{Service: "vessel"}}}).Roster()
+
+// open tells every acceptor that an epoch exists.
+func (c *contest) open(e protocol.Epoch) {
+	for i, a := range c.acceptors {
+		c.hand(c.acceptors[(i+1)%3], a, protocol.Series{ID: e.Series, Incarnations: c.incarnations(), Reach: e.Number + 1})
+	}
+}
+
+// untilAYes delivers what is in flight, and stops as soon as that includes a vote of prepared.
+func (c *contest) untilAYes() bool {
+	for busy := true; busy; {
+		busy = false
+		for _, a := range c.acceptors {
+			a.sync()
+		}
+		for _, l := range c.links {
+			if c.isAYesInFlight() {
+				return true
+			}
+			busy = c.deliver(l, 0) || c.deliver(l, 1) || busy
+		}
+	}
+	return c.isAYesInFlight()
+}
+
+// A keyedStory is about a part that claims a key, whose coordinator is the first acceptor.
+type keyedStory struct {
+	*contest
+	voter *contestant
+	p     *participant.Participant
+	part  protocol.Part
+}
+
+func newKeyedStory() keyedStory {
+	c := newContest(1, 1)
+	n := c.serveVolume(volume{}, 0)
+	c.heal()
+	c.run(time.Second)
+	p := n.Machine.(*participant.Participant)
+	id := vesselAlone.ID(p.ContactOf(0).Notice.Epoch)
+	return keyedStory{c, n, p, protocol.Part{ID: id, Service: "vessel"}}
+}
+
+// waysToVote each make the part durable, and leave in flight whatever its process then says.
+var waysToVote = map[string]func(keyedStory){
+	"a prepare": func(k keyedStory) {
+		k.hand(k.acceptors[0], k.voter, protocol.Prepare{ID: k.part.ID, Op: protocol.Op{Service: "vessel"}, Roster: vesselAlone, Client: "desk"})
+		k.p.Prepared(k.now, k.part, nil)
+		k.p.Tick(k.now)
+		k.p.Synced(k.now)
+	},
+	"an inquiry": func(k keyedStory) {
+		k.hand(k.acceptors[0], k.voter, protocol.Inquiry{ID: k.part.ID, Service: "vessel"})
+		k.p.Recovered(k.now, k.part, protocol.Record{State: protocol.PartHeld, Roster: vesselAlone}, true)
+		k.p.Tick(k.now)
+		k.p.Synced(k.now)
+	},
+}
+
+// The coordinator has the vote, accepts the commit, and is cut off. The store loses the part. Later the coordinator returns, and its
+// commit comes to the others as a proposal, or only in a closing's list.
+func TestNoLostPartCommitsOnceItsKeyHasBeenFree(t *testing.T) {
+	t.Parallel()
+	for way, vote := range waysToVote {
+		for _, proposes := range []bool{false, true} {
+			k := newKeyedStory()
+			away, others := k.acceptors[0], k.acceptors[1:]
+			if vote(k); !k.untilAYes() {
+				t.Fatalf("%s: there is no vote", way)
+			}
+			k.remove(k.voter)
+			k.isolate(away)
+			commit := protocol.Phase2a{ID: k.part.ID, Proposal: protocol.Proposal{Votes: protocol.Votes{Services: []string{"vessel"}}}}
+			away.logged(commit)
+
+			next := k.serveVolume(k.voter.volume, 0)
+			if k.runAmong(100*time.Millisecond, others); !next.speaks() {
+				t.Errorf("%s: work without a key waits too", way)
+			}
+			for range 10 {
+				if k.runAmong(time.Second, others); next.hasEveryKey() {
+					t.Fatalf("%s: the key is free, and its part is undecided", way)
+				}
+			}
+			for _, a := range others {
+				if proposes {
+					k.hand(away, a, commit)
+				}
+			}
+			k.runReaching(time.Minute, others)
+			if list, _ := others[0].List(k.part.ID.Epoch); next.hasEveryKey() && list.Outcome(k.part.ID.Digest) == protocol.Committed {
+				t.Errorf("%s: a lost part has committed, and its key is free", way)
+			}
+		}
+	}
+}
+
+func TestAKeyIsFreeAfterAPlainCrashThoughAnAcceptorIsAway(t *testing.T) {
+	t.Parallel()
+	k := newKeyedStory()
+	waysToVote["a prepare"](k)
+	k.untilAYes()
+	k.remove(k.voter)
+	k.isolate(k.acceptors[0])
+	k.voter.volume[seriesOf(k.part)] = 1
+	next := k.serveVolume(k.voter.volume, 0)
+	if k.runAmong(100*time.Millisecond, k.acceptors[1:]); !next.hasEveryKey() {
+		t.Error("keys wait, and the store lacks nothing")
+	}
+}
+
+func TestAKeyGetsNoVoteThatASuccessorCouldMiss(t *testing.T) {
+	t.Parallel()
+	for way, vote := range waysToVote {
+		for story, meanwhile := range map[string]func(keyedStory){
+			"control: one acceptor is away": func(k keyedStory) {
+				k.isolate(k.acceptors[2])
+				vote(k)
+			},
+			"it reaches only the coordinator": func(k keyedStory) {
+				k.isolate(k.acceptors[1])
+				k.isolate(k.acceptors[2])
+				vote(k)
+			},
+			"its store fails over": func(k keyedStory) {
+				vote(k)
+				k.p.FailedOver()
+				k.voter.marker.hangs = true
+			},
+			"it has been superseded": func(k keyedStory) {
+				k.voter.marker.hangs = true
+				k.serveVolume(maps.Clone(k.voter.volume), 0)
+				k.pass(3 * time.Second)
+				vote(k)
+			},
+		} {
+			k := newKeyedStory()
+			if meanwhile(k); k.untilAYes() != (story[:7] == "control") {
+				t.Errorf("%s, where %s: whether it votes is %t", way, story, k.isAYesInFlight())
+			}
+		}
+	}
+}
+
+func TestAnInventedPartKeepsNoKeyWaiting(t *testing.T) {
+	t.Parallel()
+	k := newKeyedStory()
+	epoch, others := k.part.ID.Epoch, (&protocol.Submit{Ops: []protocol.Op{{Service: "yard"}}}).Roster()
+	for _, a := range k.acceptors {
+		show := func(roster protocol.Roster, e protocol.Epoch) {
+			k.hand(k.voter, a, protocol.Show{Part: protocol.Part{ID: roster.ID(e), Service: "vessel"}, Roster: roster})
+		}
+		show(others, epoch)
+		show(vesselAlone, protocol.Epoch{Series: epoch.Series, Number: 1 << 20})
+	}
+	k.remove(k.voter)
+	next := k.serveVolume(k.voter.volume, 0)
+	if k.heal(); !next.hasEveryKey() {
+		t.Error("keys wait for another service's transaction, or for one in an epoch that does not exist")
+	}
+}
