@@ -1,12 +1,10 @@
 # core-270. A part that its store has lost can commit after its key was free
 
-**Open.** It was first stated as [a limit](../a-mark-covers-commits.md#two-limits).
+**Fixed,** by [a rule](../a-key-is-shown-first.md) other than the one designed here. It was first stated as [a limit](../a-mark-covers-commits.md#two-limits).
 
 **How it shows.** A coordinator has a service's vote, and is paused or cut off. The store fails over and loses the part. A majority knows nothing of it, so the service is admitted and the key is free.
 The coordinator returns, and the majority accepts its commit. The key can commit again before that, and for a second or two after the first client has been told. The service then stops and names the part.
 One zone that is cut off, with a coordinator and an asynchronous primary in it, could be enough.
-
-**Tests.** `TestNoLostPartCommitsOnceItsKeyHasBeenFree` and `TestNoClosingCommitsALostPartOnceItsKeyHasBeenFree` (`internal/protocol`) are expected to fail.
 
 **Why it is no limit.** That the service is admitted is one, since nobody in reach can tell the loss from a plain crash. The late commit is not. The argument for it needs an old acceptor's disk beside the store that went back, which the guarantees exclude.
 And in an even group the majority that admits the service is a wide quorum, so it could bar that commit with no store's help, whichever disk is old.
@@ -31,7 +29,7 @@ in groups of three to six, with as many old disks as each allows. Those hide the
 | If a second phase of the admission has recorded that some member listed it | aborts a saved commit | safe |
 | If that phase has, or the store has the part | safe | safe |
 
-## The design
+## The first design
 
 The last row is one rule: **an admission is a ballot that aborts each of the service's earlier transactions that neither the majority nor the store knows of.** It is a closing for one service, with the store standing in for the missing members as in any bare quorum.
 
@@ -41,7 +39,7 @@ The last row is one rule: **an admission is a ballot that aborts each of the ser
 
 It is needed only if some member has not shown its list, so neither a vote nor a start in a whole group pays for it.
 
-## Why it has not been built
+## Why it was not built
 
 - It needs a new record in the log, and so a new format. `Close1b` must name each commit's services. A leader of 28b0bb78 would ignore the record, so it can hold only once every member has been upgraded.
 - An old process that is cut off with the coordinator can go on voting up to the series' reach. So the bound must be that reach, and the members must move their minting past it. One credential must not be able to make them do so at will.

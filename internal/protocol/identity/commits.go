@@ -96,7 +96,7 @@ func CoverRecord(service string, position uint64) protocol.Request {
 	return protocol.Request{Service: service, Tag: position}
 }
 
-// ShownRecord adds a part that the service has shown. A copy of the record does not say so, which can only make a start wait longer.
+// ShownRecord adds a part that the service has shown.
 func ShownRecord(part protocol.Part) protocol.Request {
 	id := part.ID.Bytes()
 	return protocol.Request{Service: part.Service, Client: shownBy, Body: id[:]}
@@ -148,13 +148,16 @@ func (c *Commits) Select(position uint64, wanted func(protocol.ID) bool) *Commit
 
 // Records returns them all, for another acceptor.
 func (c *Commits) Records(service string) (records []protocol.Request) {
-	for some := range slices.Chunk(c.entries, commitsPerRecord) {
-		body := make([]byte, 0, len(some)*protocol.IDBytes)
-		for _, e := range some {
-			id := e.id.Bytes()
-			body = append(body, id[:]...)
+	for _, by := range []string{"", shownBy} {
+		var ids []byte
+		for _, e := range c.entries {
+			if id := e.id.Bytes(); e.shown == (by == shownBy) {
+				ids = append(ids, id[:]...)
+			}
 		}
-		records = append(records, protocol.Request{Service: service, Body: body})
+		for body := range slices.Chunk(ids, commitsPerRecord*protocol.IDBytes) {
+			records = append(records, protocol.Request{Service: service, Client: by, Body: body})
+		}
 	}
 	return records
 }
