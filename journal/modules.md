@@ -38,9 +38,17 @@ These figures are from a scratch module that imports only the root package, afte
 Each module built alone, and the workspace did not. Pebble's error library names a version of `genproto` from before that was split, and in
 a workspace it made gRPC's imports ambiguous. `verify/go.mod` excludes that version.
 
-## What a release must do
+## Installing from a git URL
 
-The modules require each other at `v0.0.0`, through `replace` lines, which Go ignores in a dependency. A user of a clone repeats those lines for the modules
-that they import, or lists the modules in a `go.work`. A published release must tag each module that users import, and require the root at that tag.
+The modules require each other at `v0.0.0`, through `replace` lines. `go get` ignores those, and then finds no such version, and `go install` refuses a module that has any.
+
+| option | result |
+| --- | --- |
+| Require an earlier commit on the branch | Argued only. The modules share internal packages, so each change there would need a second commit, or `go install` would mix two builds. |
+| Require the last release on the branch, and rely on `go.work` | Argued only. `go mod tidy` ignores the workspace, so it would fail until a release is public, and after any new package. |
+| **Tag a child of the commit, without the `replace` lines** | Chosen. `scripts/tag` writes it without touching the branch. A branch's head still cannot be installed. |
+
+The test commits the tree to a local repository, tags it, builds a program against each public module, installs the command and follows the tutorial. It takes about 260 s of CPU with an empty build cache.
+It has a module cache of its own, since Go would remember a made-up version for ever. `scripts/check-release` runs it with the archive's program.
 
 **Commits.** The modules are in `1738c2c`.

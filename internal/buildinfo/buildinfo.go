@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"runtime"
 	"runtime/debug"
+	"strings"
 )
 
 // The linker sets these in a release; see .goreleaser.yaml.
@@ -24,10 +25,18 @@ type Info struct {
 func Current() Info { return current }
 
 var current = Info{
-	Version:  cmp.Or(version, "devel"),
+	Version:  cmp.Or(version, installedVersion(), "devel"),
 	Commit:   cmp.Or(commit, stampedCommit()),
 	Go:       runtime.Version(),
 	Platform: runtime.GOOS + "/" + runtime.GOARCH,
+}
+
+// installedVersion is the version that go install fetched. A build in a clone has no checksum.
+func installedVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Sum != "" {
+		return strings.TrimPrefix(info.Main.Version, "v")
+	}
+	return ""
 }
 
 // stampedCommit is the commit that go build records when it runs in a clone.

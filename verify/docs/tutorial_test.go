@@ -13,11 +13,12 @@ import (
 	"time"
 )
 
-// TestTheTutorial does what a reader of docs/start.md does, in one shell. It runs each "sh" block,
+func TestTheTutorial(t *testing.T) { follow(t, readPage(t, root+"/docs/start.md").blocks) }
+
+// follow does what a reader of docs/start.md does, in one shell. It runs each "sh" block,
 // saves each "go" block under the name given before it, and expects each "text" block to be all
 // that the block before it printed. A "…" there matches anything within a line.
-func TestTheTutorial(t *testing.T) {
-	blocks := readPage(t, root+"/docs/start.md").blocks
+func follow(t *testing.T, blocks []block) {
 	dir := t.TempDir()
 	outputOf := func(i int) string { return filepath.Join(dir, fmt.Sprint("output-", i)) }
 
