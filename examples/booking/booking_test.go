@@ -76,12 +76,9 @@ func TestAfterTheBooksAgreeThoughEverythingIsKilled(t *testing.T) {
 			do(server.Start())
 			progress("after a crash of " + string(server.Kind))
 		}
-		for _, v := range victims {
-			v.kill()
-		}
-		for _, v := range victims {
-			v.start()
-		}
+		all := together("everything", victims)
+		all.kill()
+		all.start()
 		progress("after everything has restarted")
 	}
 	finish()
@@ -107,4 +104,16 @@ func (h *harbor) victims() (all []victim) {
 		all = append(all, victim{r.process.Name, func() { r.process.Kill() }, func() { h.start(r) }})
 	}
 	return all
+}
+
+func together(name string, group []victim) victim {
+	return victim{name, func() {
+		for _, v := range group {
+			v.kill()
+		}
+	}, func() {
+		for _, v := range group {
+			v.start()
+		}
+	}}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -42,12 +43,38 @@ type replica struct {
 	process          *subprocess.Process
 }
 
+func newHarbor(t testing.TB) *harbor {
+	return &harbor{t: t, dbs: map[string]*sql.DB{}, address: map[string]string{}}
+}
+
 func startHarbor(t testing.TB, version string) *harbor {
 	dir := t.TempDir()
 	build(t, ".", dir, "./"+version+"/...")
-	build(t, "../..", dir, "./cmd/keelwright")
-	h := &harbor{t: t, dbs: map[string]*sql.DB{}, address: map[string]string{}}
+	h := newHarbor(t)
 	dsn, broker := h.startDatabases(version), h.startBroker()
+	h.startCluster(dir, services...)
+
+	addresses := map[string][]string{}
+	for _, service := range services {
+		addresses[service] = get(localcluster.FreeAddresses(3))[:2]
+		h.address[service] = balance(t, addresses[service])
+	}
+	for _, service := range services {
+		for _, address := range addresses[service] {
+			r := h.newReplica(dir, service, address, dsn[service], "NATS="+broker, "VESSEL="+h.address["vessel"], "BILLING="+h.address["billing"])
+			h.start(r)
+			h.replicas = append(h.replicas, r)
+		}
+	}
+	if version == "after" {
+		do(h.cluster.Await(t.Context(), services...))
+	}
+	return h
+}
+
+func (h *harbor) startCluster(dir string, services ...string) {
+	t := h.t
+	build(t, "../..", dir, "./cmd/keelwright")
 	h.cluster = get(localcluster.Start(t.Context(), localcluster.Config{Binary: filepath.Join(dir, "keelwright"), Dir: filepath.Join(dir, "cluster"), Services: services}))
 	t.Cleanup(func() {
 		for _, r := range h.replicas {
@@ -64,27 +91,14 @@ func startHarbor(t testing.TB, version string) *harbor {
 			t.Error(err)
 		}
 	})
+}
 
-	addresses := map[string][]string{}
-	for _, service := range services {
-		addresses[service] = get(localcluster.FreeAddresses(3))[:2]
-		h.address[service] = balance(t, addresses[service])
-	}
-	for _, service := range services {
-		for _, address := range addresses[service] {
-			r := &replica{service: service, address: address, command: []string{
-				"LISTEN=" + address, "DATABASE=" + dsn[service], "NATS=" + broker, "VESSEL=" + h.address["vessel"], "BILLING=" + h.address["billing"],
-				"KEELWRIGHT_SERVICE_PROFILE=" + h.cluster.Service(service), "KEELWRIGHT_CLIENT_PROFILE=" + h.cluster.Client(),
-				filepath.Join(dir, service),
-			}}
-			h.start(r)
-			h.replicas = append(h.replicas, r)
-		}
-	}
-	if version == "after" {
-		do(h.cluster.Await(t.Context(), services...))
-	}
-	return h
+func (h *harbor) newReplica(dir, service, address, dsn string, env ...string) *replica {
+	return &replica{service: service, address: address, command: slices.Concat(env, []string{
+		"LISTEN=" + address, "DATABASE=" + dsn,
+		"KEELWRIGHT_SERVICE_PROFILE=" + h.cluster.Service(service), "KEELWRIGHT_CLIENT_PROFILE=" + h.cluster.Client(),
+		filepath.Join(dir, service),
+	})}
 }
 
 func build(t testing.TB, module, into, packages string) {
@@ -107,23 +121,28 @@ func (h *harbor) start(r *replica) {
 func (h *harbor) startDatabases(version string) (dsn map[string]string) {
 	postgres, mariaDB := get(localdb.New(localdb.Postgres)), get(localdb.New(localdb.MariaDB))
 	h.t.Cleanup(func() { do(postgres.Close()); do(mariaDB.Close()) })
-	dsn, h.servers = map[string]string{}, []*localdb.Server{postgres, mariaDB}
-	for _, db := range []struct {
-		service, schema string
-		server          *localdb.Server
-	}{{"desk", "bookings", postgres}, {"vessel", version + "/vessel", postgres}, {"billing", version + "/billing", mariaDB}} {
-		do(db.server.Create(db.service))
-		dsn[db.service], h.dbs[db.service] = db.server.DSN(db.service), get(db.server.Open(db.service))
-		h.t.Cleanup(func() { h.dbs[db.service].Close() })
-		for statement := range strings.SplitSeq(string(get(os.ReadFile(db.schema+"/schema.sql"))), ";") {
-			get(h.dbs[db.service].Exec(statement))
-		}
+	h.servers = []*localdb.Server{postgres, mariaDB}
+	dsn = map[string]string{
+		"desk":    h.createDatabase(postgres, "desk", "bookings"),
+		"vessel":  h.createDatabase(postgres, "vessel", version+"/vessel"),
+		"billing": h.createDatabase(mariaDB, "billing", version+"/billing"),
 	}
 	get(h.dbs["vessel"].Exec(fmt.Sprintf(`INSERT INTO sailings SELECT 'sailing-' || n, 1000000 FROM generate_series(0, %d) AS n
 		UNION ALL VALUES ('full', 0)`, sailings-1)))
 	get(h.dbs["billing"].Exec(fmt.Sprintf(`INSERT INTO accounts SELECT CONCAT('customer-', seq), %d FROM seq_0_to_%d
 		UNION ALL SELECT 'broke', 0`, credit, customers-1)))
 	return dsn
+}
+
+// createDatabase gives a service a database with the schema in a folder.
+func (h *harbor) createDatabase(server *localdb.Server, service, folder string) (dsn string) {
+	do(server.Create(service))
+	h.dbs[service] = get(server.Open(service))
+	h.t.Cleanup(func() { h.dbs[service].Close() })
+	for statement := range strings.SplitSeq(string(get(os.ReadFile(folder+"/schema.sql"))), ";") {
+		get(h.dbs[service].Exec(statement))
+	}
+	return server.DSN(service)
 }
 
 func (h *harbor) startBroker() (url string) {
@@ -140,20 +159,30 @@ func (h *harbor) startBroker() (url string) {
 // balance is a load balancer that gives each connection to the next replica that is up.
 func balance(t testing.TB, replicas []string) (address string) {
 	listener := get(net.Listen("tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { listener.Close() })
 	var turn atomic.Int64
-	relay := func(client net.Conn) {
-		defer client.Close()
+	relay(t, listener, func() (server net.Conn, err error) {
 		first := int(turn.Add(1))
 		for i := range replicas {
-			if server, err := net.Dial("tcp", replicas[(first+i)%len(replicas)]); err == nil {
-				go func() {
-					defer server.Close()
-					io.Copy(server, client)
-				}()
-				io.Copy(client, server)
-				return
+			if server, err = net.Dial("tcp", replicas[(first+i)%len(replicas)]); err == nil {
+				break
 			}
+		}
+		return server, err
+	}, io.Discard)
+	return listener.Addr().String()
+}
+
+// relay joins each of a listener's connections to a new one from dial. Whatever a client sends is first written to tap.
+func relay(t testing.TB, listener net.Listener, dial func() (net.Conn, error), tap io.Writer) {
+	t.Cleanup(func() { listener.Close() })
+	join := func(client net.Conn) {
+		defer client.Close()
+		if server, err := dial(); err == nil {
+			go func() {
+				defer server.Close()
+				io.Copy(server, io.TeeReader(client, tap))
+			}()
+			io.Copy(client, server)
 		}
 	}
 	go func() {
@@ -162,10 +191,9 @@ func balance(t testing.TB, replicas []string) (address string) {
 			if err != nil {
 				return
 			}
-			go relay(client)
+			go join(client)
 		}
 	}()
-	return listener.Addr().String()
 }
 
 // waitLimit is reached only when something is wrong.
