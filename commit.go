@@ -10,6 +10,9 @@ import (
 	"github.com/keelwright/keelwright/internal/sdk"
 )
 
+// noticeableWait is the least wait for a turn that an operator is told of.
+const noticeableWait = 5 * time.Millisecond
+
 // Commit begins a transaction, submits it and returns its id, with the errors of [Client.Submit].
 // When it was aborted or refused for a passing reason, such as a lock conflict, Commit tries the
 // same work a few more times, each as a new transaction. It never does so after [ErrUnknown].
@@ -19,6 +22,7 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 		return ID{}, err
 	}
 	if c.conn.Full() { // before the id is made, which is most of a refusal's cost
+		c.conn.NoteNoRoom()
 		return ID{}, noTurn()
 	}
 	if slots := slotsOf(ops); slots != nil {
@@ -26,20 +30,27 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 		return done.ID, err
 	}
 	c.conn.Retries.Earn()
-	avoid := sdk.NoGroup
+	avoid, watch := sdk.NoGroup, c.newStopwatch("")
 	for try := uint8(0); ; try++ {
+		watch.beginTry(try)
 		turn, ok := c.conn.Turns.Take(ctx, own, try)
-		if !ok {
+		if watch.lap(protocol.Queued); !ok {
+			watch.endTry(ID{}, noTurn())
 			return ID{}, noTurn()
 		}
 		t, err := c.begin(ctx, protocol.Submit{Ops: own, Retries: try}, false, avoid)
 		if err != nil {
 			c.conn.Turns.End(turn, sdk.Ending{})
+			watch.endTry(ID{}, err)
 			return ID{}, err
 		}
 		began := time.Now()
 		err = c.Submit(ctx, t)
 		c.conn.Turns.End(turn, endingOf(err))
+		if err != nil || try > 0 || watch.try.Stages[protocol.Queued] >= noticeableWait { // or else its coordinator has seen all of it
+			watch.lap(protocol.Deciding)
+			watch.endTry(t.ID(), err)
+		}
 		if group := t.submit.ID.Epoch.Series.Group(); err != nil && avoid == sdk.NoGroup && c.worthAnotherGroup(group, err) && try+1 < sdk.MaxTries {
 			avoid = group
 			continue

@@ -87,6 +87,33 @@ groups:
           summary: "More than one transaction in a hundred is refused, or aborted by a fault."
           runbook: a-stuck-participant
 
+      - alert: KeelwrightTriesFailing
+        # These never reach a coordinator, so the last alert does not see them.
+        expr: |
+          sum by (participant, cause) (rate(keelwright_failed_tries_total{cause!~"declined|conflict"}[5m]))
+            > 0.01 * scalar(sum(rate(keelwright_commits_total[5m])))
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than one try in a hundred fails before it is submitted ({{ $labels.participant }}: {{ $labels.cause }}). Run `keelwright why --outcome aborted`."
+          runbook: a-stuck-participant
+
+      - alert: KeelwrightPartNotApplied
+        expr: max by (participant) (keelwright_service_oldest_unapplied_seconds) > 10
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.participant }} has held a decided part and its locks for {{ $value | humanizeDuration }}. `keelwright pending` has its store's error."
+          runbook: a-stuck-participant
+
+      - alert: KeelwrightCannotConnect
+        expr: max(keelwright_cannot_connect) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A process keeps being turned away. `keelwright status` says which, and why."
+          runbook: monitoring
+
       - alert: KeelwrightDiskSlow
         expr: histogram_quantile(0.99, sum by (acceptor, le) (rate(keelwright_sync_seconds_bucket[5m]))) > 0.1
         for: 10m

@@ -61,3 +61,21 @@ tests:
         eval_time: 50m
         exp_samples:
           - {labels: '{alertname="KeelwrightDiskFilling"}', value: 1}
+
+  - name: tries that fail in a handler, a part that is not applied and a refused credential are each noticed
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelwright", instance="a"}', values: 1x40}
+      - {series: keelwright_commits_total, values: 0x40}
+      - {series: 'keelwright_failed_tries_total{participant="yard", cause="declined"}', values: 0+500x40}
+      - {series: 'keelwright_failed_tries_total{participant="yard", cause="failed"}', values: 0x20 50+50x19}
+      - {series: 'keelwright_service_oldest_unapplied_seconds{participant="yard"}', values: 1x20 60+60x19}
+      - {series: keelwright_cannot_connect, values: 0x20 1x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KeelwrightTriesFailing"}', value: 1}
+          - {labels: '{alertname="KeelwrightPartNotApplied"}', value: 1}
+          - {labels: '{alertname="KeelwrightCannotConnect"}', value: 1}

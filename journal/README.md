@@ -141,6 +141,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [inquiries](inquiries.md): One credential can cause only so many questions to services.
 - [a-participant-that-lies](a-participant-that-lies.md): What a service that votes both ways can still do.
 - [observability](observability.md): Metrics, traces and the console.
+- [saying-why](saying-why.md): Clients and services report what only they can see, past the state machine.
 - [recent-transactions](recent-transactions.md): An acceptor keeps its latest decisions in 20 MiB, for the console.
 - [external-issuers](external-issuers.md): Certificates may come from cert-manager or SPIRE, and the authority still revokes.
 - [helm-chart](helm-chart.md): Each acceptor is a StatefulSet of its own.

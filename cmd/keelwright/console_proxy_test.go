@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func (b browser) filter(service, outcome, key string, rows int, wants ...string)
 		if err != nil {
 			b.Fatalf("the filter %q, %q, %q never showed %d rows with %q (%v):\n%s", service, outcome, key, rows, wants, err, text)
 		}
-		text = latest
+		text = regexp.MustCompile(` [\d.]+ m?s\b`).ReplaceAllString(latest, "") // each service is followed by its time
 		ok := strings.Count(text, "…") == rows
 		for _, want := range wants {
 			ok = ok && strings.Contains(text, want)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,8 +19,10 @@ func pendingCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "pending",
-		Short: "List the undecided transactions, and whom each is waiting for",
-		Long: `List the undecided transactions that the acceptors are coordinating, oldest first.
+		Short: "List what holds locks, and whom it is waiting for",
+		Long: `List the undecided transactions that the acceptors are coordinating, oldest first. Then list the
+parts that are decided and not yet applied, each with its store's error, and the services that are
+down, whose parts cannot be listed.
 
 It changes nothing. A transaction whose coordinator is down appears once a participant or its
 client has asked another acceptor about it, which they do only while a majority can talk.`,
@@ -27,9 +30,13 @@ client has asked another acceptor about it, which they do only while a majority 
   keelwright pending --older-than 2s --json | jq -r '.transactions[].id'`,
 		Args: cobra.NoArgs,
 		RunE: flags.withClient(func(cmd *cobra.Command, client *admin.Client) error {
+			statuses := make(chan []admin.Answer[admin.Status], 1) // side by side, so that a silent acceptor is waited for once
+			go func() { statuses <- client.Status(cmd.Context()) }()
 			answers := client.Pending(cmd.Context(), age)
 			report := pendingReport{Silent: admin.Silent(answers)}
 			report.Transactions, report.More = admin.MergePending(answers)
+			report.Unapplied, report.MoreUnapplied = admin.MergeUnapplied(answers)
+			report.Down = slices.DeleteFunc(admin.SummariseServices(<-statuses), func(s admin.ServiceSummary) bool { return s.State != "down" })
 			if len(report.Silent) == len(answers) {
 				printSilent(cmd.ErrOrStderr(), answers)
 				return errors.New("no acceptor answered, so any transaction may be undecided: check that they run, and that the profile lists one of them")
@@ -50,6 +57,10 @@ type pendingReport struct {
 	Transactions []admin.Progress              `json:"transactions"`
 	More         bool                          `json:"more"` // younger ones were left out
 	Silent       []admin.Answer[admin.Pending] `json:"silent"`
+
+	Unapplied     []admin.Unapplied      `json:"unapplied"`
+	MoreUnapplied bool                   `json:"more_unapplied"`
+	Down          []admin.ServiceSummary `json:"down"`
 }
 
 func (r pendingReport) print(w io.Writer, age time.Duration) {
@@ -65,6 +76,22 @@ func (r pendingReport) print(w io.Writer, age time.Duration) {
 	}
 	if r.More {
 		fmt.Fprintf(w, "\nThere are more: each acceptor lists its oldest %d.\n", admin.MaxPending)
+	}
+	if len(r.Unapplied) > 0 {
+		fmt.Fprintln(w, "\nThese parts are decided, and keep their locks until they are applied:")
+		t := newTable(w)
+		t.row("TRANSACTION", "AGE", "SERVICE", "OUTCOME", "WHY IT IS NOT APPLIED")
+		for _, u := range r.Unapplied {
+			t.row(u.ID, u.Age.Round(time.Millisecond), u.Service, u.Outcome, u.Obstacle())
+		}
+		t.Flush()
+	}
+	if r.MoreUnapplied {
+		fmt.Fprintln(w, "There are more: these are the oldest.")
+	}
+	if len(r.Down) > 0 {
+		fmt.Fprintln(w, "\nThese services are down, and may hold parts that are not listed:")
+		printTrouble(w, r.Down)
 	}
 	printSilent(w, r.Silent)
 }

@@ -19,19 +19,21 @@ import (
 func statusCommand() *cobra.Command {
 	var flags adminFlags
 	cmd := &cobra.Command{
-		Use:   "status",
+		Use:   "status [SERVICE...]",
 		Short: "Show the groups, the acceptors and the services",
 		Long: `Ask every acceptor how it is, and which services it can reach. Say what each group could
 lose now and still decide.
 
 The counts are of the transactions that each has coordinated since it started. A service
 is "slow" when it is asked before the others, so that they hold no locks while it thinks, and
-transactions are refused while it has its limit of votes in flight.
+transactions are refused while it has its limit of votes in flight. Its failed tries ended
+before they were submitted, as in a step; "keelwright why" has their reasons.
 
-The exit status is 1 if no acceptor can take new transactions.`,
+The exit status is 1 if no acceptor can take new transactions, or if a service that is named
+is not connected to every acceptor that can.`,
 		Example: `  keelwright status
+  keelwright status yard billing   # fails unless both can be reached
   keelwright status --profile prod/admin.toml --json | jq .serving`,
-		Args: cobra.NoArgs,
 		RunE: flags.withClient(func(cmd *cobra.Command, client *admin.Client) error {
 			report := newStatusReport(client.Status(cmd.Context()), client)
 			if !flags.asJSON {
@@ -44,7 +46,7 @@ The exit status is 1 if no acceptor can take new transactions.`,
 			} else if report.Serving == 0 {
 				return errors.New("no acceptor is serving: transactions are refused until a majority can talk")
 			}
-			return nil
+			return report.require(cmd.Flags().Args())
 		}),
 	}
 	flags.register(cmd)
@@ -58,17 +60,33 @@ type statusReport struct {
 	Services  []admin.ServiceSummary       `json:"services"`
 	Slack     []config.Slack               `json:"slack"`
 
+	CannotConnect []admin.Rejected `json:"cannot_connect,omitempty"`
+
 	client *admin.Client
 }
 
 func newStatusReport(answers []admin.Answer[admin.Status], client *admin.Client) statusReport {
 	r := statusReport{Acceptors: answers, Groups: admin.GroupsOf(client.Layout()), Services: admin.SummariseServices(answers), Slack: client.Slack(answers), client: client}
+	r.CannotConnect = admin.CannotConnect(answers)
 	for _, a := range answers {
 		if a.View != nil && a.View.Serving {
 			r.Serving++
 		}
 	}
 	return r
+}
+
+// require fails unless each of some services can be given work by every acceptor that serves. Only the operator
+// knows which should be running: an acceptor has not heard of one that was issued later and never got through.
+func (r statusReport) require(services []string) error {
+	for _, name := range services {
+		for _, a := range r.Acceptors {
+			if a.View != nil && a.View.Serving && !slices.ContainsFunc(a.View.Services, func(s admin.Service) bool { return s.Name == name && s.Connected }) {
+				return fmt.Errorf("the service %q is not connected to acceptor %d: check that it runs, and read its log", name, a.Acceptor)
+			}
+		}
+	}
+	return nil
 }
 
 func (r statusReport) print(w io.Writer) {
@@ -102,6 +120,12 @@ func (r statusReport) print(w io.Writer) {
 	r.printSlack(w)
 	r.printServices(w)
 	r.printOverTCP(w)
+	for i, x := range r.CannotConnect {
+		if i == 0 {
+			fmt.Fprintln(w, "\nThese were turned away in the last minute, under the names that they claimed:")
+		}
+		fmt.Fprintf(w, "%s cannot connect: %s.\n", x.Holder, x.Reason)
+	}
 	r.printOffenders(w)
 	printSilent(w, r.Acceptors)
 }
@@ -187,15 +211,27 @@ func (r statusReport) printServices(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	t := newTable(w)
-	t.row("SERVICE", "STATE", "VOTES IN", "IN FLIGHT", "LIMIT", "CONNECTED TO")
+	t.row("SERVICE", "STATE", "VOTES IN", "FAILED TRIES", "IN FLIGHT", "LIMIT", "CONNECTED TO")
 	for _, s := range r.Services {
 		latency := ""
 		if s.Latency > 0 {
 			latency = milliseconds(s.Latency)
 		}
-		t.row(s.Name, s.State, latency, s.InFlight, s.Limit, list(s.ConnectedTo))
+		t.row(s.Name, s.State, latency, s.FailedTries, s.InFlight, s.Limit, list(s.ConnectedTo))
 	}
 	t.Flush()
+	if slices.ContainsFunc(r.Services, func(s admin.ServiceSummary) bool { return s.Trouble != "" }) {
+		fmt.Fprintln(w)
+		printTrouble(w, r.Services)
+	}
+}
+
+func printTrouble(w io.Writer, services []admin.ServiceSummary) {
+	for _, s := range services {
+		if s.Trouble != "" {
+			fmt.Fprintf(w, "%s: %s.\n", s.Name, s.Trouble)
+		}
+	}
 }
 
 func (r statusReport) printOverTCP(w io.Writer) {

@@ -29,7 +29,10 @@ protocol, as a client would. That decides a transaction that was left undecided.
   keelwright tx "$id" --profile prod/admin.toml --json | jq -r .outcome`,
 		Args: oneArgument("the transaction's id"),
 		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {
+			recent := make(chan admin.Recent, 1) // side by side, so that a silent acceptor is waited for once
+			go func() { recent <- admin.MergeRecent(client.Recent(cmd.Context(), admin.Filter{ID: id})) }()
 			report := txReport{ID: id, Acceptors: client.Transaction(cmd.Context(), id)}
+			report.Try = (<-recent).Find(id)
 			if len(admin.Silent(report.Acceptors)) == len(report.Acceptors) {
 				printSilent(cmd.ErrOrStderr(), report.Acceptors)
 				return errors.New("no acceptor answered, so the transaction may have committed: ask again later")
@@ -60,6 +63,7 @@ type txReport struct {
 	ID keelwright.ID `json:"id"`
 	admin.Verdict
 	Acceptors []admin.Answer[admin.Transaction] `json:"acceptors"`
+	Try       *admin.Decided                    `json:"try,omitempty"` // if it is recent
 }
 
 func (r txReport) print(w io.Writer) {
@@ -83,5 +87,9 @@ func (r txReport) print(w io.Writer) {
 		t.row(a.Acceptor, role, tx.Outcome, tx.Epoch, tx.Promised, tx.Accepted, list(votes))
 	}
 	t.Flush()
+	if r.Try != nil {
+		fmt.Fprintln(w)
+		printLaps(w, *r.Try)
+	}
 	printSilent(w, r.Acceptors)
 }

@@ -100,6 +100,10 @@ type Status struct {
 	Link     Link              `json:"link"`
 	Busy     Busy              `json:"busy"`
 
+	// FailedTries is as a [Service]'s, for the tries that name none.
+	FailedTries   map[string]uint64 `json:"failed_tries,omitempty"`
+	CannotConnect []Rejected        `json:"cannot_connect,omitempty"`
+
 	Rejected  Rejections `json:"rejected"`
 	Offenders []Offender `json:"offenders,omitempty"` // the worst few
 }
@@ -111,6 +115,12 @@ const (
 	DiskOld     = "lost recent writes"
 	DiskLost    = "lost earlier state" // it knows that it has lost writes
 )
+
+// Rejected is a peer that was turned away in the last minute. Its name is the one that it claimed.
+type Rejected struct {
+	Holder string `json:"holder"`
+	Reason string `json:"reason"`
+}
 
 // A Peer is another acceptor.
 type Peer struct {
@@ -133,6 +143,13 @@ type Service struct {
 	Aborts      uint64        `json:"aborts,omitempty"`       // that it caused
 	Refusals    uint64        `json:"refusals,omitempty"`
 	KeptLists   int           `json:"kept_lists,omitempty"` // past retention, because it has not settled them
+
+	Absence         string        `json:"absence,omitempty"`     // why it is not connected
+	StoreError      string        `json:"store_error,omitempty"` // why a replica's store does not answer
+	OldestUnapplied time.Duration `json:"oldest_unapplied_ns,omitempty"`
+	// FailedTries counts, by cause, the tries that it failed before any coordinator took them up. Each client tells one
+	// acceptor, and these count from the process's start.
+	FailedTries map[string]uint64 `json:"failed_tries,omitempty"`
 }
 
 // Transaction is what one acceptor knows of a transaction. While the epoch is open only the

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ type ServiceSummary struct {
 	Latency     time.Duration `json:"latency_ns"` // the worst that any of them expects
 	InFlight    int           `json:"in_flight"`
 	Limit       int           `json:"limit"`
+	FailedTries uint64        `json:"failed_tries"`      // before they were submitted
+	Trouble     string        `json:"trouble,omitempty"` // a sentence
 }
 
 // SummariseServices adds up the acceptors' views, in order of name.
@@ -72,6 +75,18 @@ func SummariseServices(answers []Answer[Status]) []ServiceSummary {
 				sum = ServiceSummary{Name: s.Name, State: "down", ConnectedTo: []uint16{}}
 			}
 			sum.InFlight += s.InFlight
+			for _, n := range s.FailedTries {
+				sum.FailedTries += n
+			}
+			switch {
+			case s.StoreError != "":
+				sum.Trouble = "its store says: " + s.StoreError
+			case sum.Trouble != "":
+			case s.Absence != "":
+				sum.Trouble = fmt.Sprintf("acceptor %d says that %s", a.Acceptor, s.Absence)
+			case s.OldestUnapplied >= time.Second:
+				sum.Trouble = fmt.Sprintf("it has held a decided part for %v: see `keelwright pending`", s.OldestUnapplied.Round(time.Second))
+			}
 			if s.Connected {
 				sum.ConnectedTo = append(sum.ConnectedTo, a.Acceptor)
 				sum.Latency, sum.Limit = max(sum.Latency, s.Latency), sum.Limit+s.Limit
@@ -89,6 +104,18 @@ func SummariseServices(answers []Answer[Status]) []ServiceSummary {
 		summaries = append(summaries, sums[name])
 	}
 	return summaries
+}
+
+// CannotConnect lists once each the peers that any acceptor has lately turned away.
+func CannotConnect(answers []Answer[Status]) (all []Rejected) {
+	for _, a := range answers {
+		for i := 0; a.View != nil && i < len(a.View.CannotConnect); i++ {
+			if r := a.View.CannotConnect[i]; !slices.Contains(all, r) {
+				all = append(all, r)
+			}
+		}
+	}
+	return all
 }
 
 // Busy is how long parts of an acceptor have worked since it started. Under a light load the link's threads run

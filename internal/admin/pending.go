@@ -15,10 +15,47 @@ import (
 // MaxPending is how many undecided transactions one acceptor describes.
 const MaxPending = 200
 
-// Pending is the undecided transactions that one acceptor is coordinating.
+// Pending is the undecided transactions that one acceptor is coordinating, and the decided parts that its services have not applied.
 type Pending struct {
 	Total  int        `json:"total"`
 	Oldest []Progress `json:"oldest"` // at most MaxPending
+
+	TotalUnapplied int         `json:"total_unapplied,omitempty"`
+	Unapplied      []Unapplied `json:"unapplied,omitempty"` // likewise
+}
+
+// Unapplied is a part that keeps its locks although its transaction is decided.
+type Unapplied struct {
+	ID      keelwright.ID `json:"id"`
+	Service string        `json:"service"`
+	Outcome string        `json:"outcome"`         // "committed", "aborted" or "expired"
+	Age     time.Duration `json:"age_ns"`          // since the service's process took it up
+	Error   string        `json:"error,omitempty"` // the store's last
+}
+
+// Obstacle says what keeps the part from being applied.
+func (u Unapplied) Obstacle() string {
+	if u.Outcome == keelwright.Expired.String() {
+		return "its outcome is no longer kept, or is disputed: see `keelwright force --help`"
+	}
+	return cmp.Or(u.Error, "the store has not answered yet")
+}
+
+// MergeUnapplied is like [MergePending].
+func MergeUnapplied(answers []Answer[Pending]) (merged []Unapplied, more bool) {
+	merged = []Unapplied{}
+	seen := map[keelwright.Part]bool{}
+	for _, a := range answers {
+		for i := 0; a.View != nil && i < len(a.View.Unapplied); i++ {
+			u := a.View.Unapplied[i]
+			if part := (keelwright.Part{Tx: u.ID, Service: u.Service}); !seen[part] {
+				merged, seen[part] = append(merged, u), true
+			}
+			more = more || a.View.TotalUnapplied > len(a.View.Unapplied)
+		}
+	}
+	slices.SortStableFunc(merged, func(x, y Unapplied) int { return cmp.Compare(y.Age, x.Age) })
+	return merged, more
 }
 
 // Progress is how far a coordinator has got with a transaction.

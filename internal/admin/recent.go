@@ -25,12 +25,20 @@ type Filter struct {
 	Service string
 	Outcome string // "committed" or "aborted"
 	Key     string // the whole idempotency key
+
+	ID         keelwright.ID
+	SlowerThan time.Duration
 }
 
-// ParseFilter reads the parameters service, outcome and key.
-func ParseFilter(query url.Values) (Filter, error) {
-	f := Filter{query.Get("service"), query.Get("outcome"), query.Get("key")}
+// ParseFilter reads the parameters service, outcome, key, id and slower.
+func ParseFilter(query url.Values) (f Filter, err error) {
+	f = Filter{Service: query.Get("service"), Outcome: query.Get("outcome"), Key: query.Get("key")}
+	if f.SlowerThan, err = time.ParseDuration(cmp.Or(query.Get("slower"), "0")); err == nil && query.Get("id") != "" {
+		f.ID, err = keelwright.ParseID(query.Get("id"))
+	}
 	switch {
+	case err != nil:
+		return f, err
 	case f.Outcome != "" && f.Outcome != keelwright.Committed.String() && f.Outcome != keelwright.Aborted.String():
 		return f, fmt.Errorf("the outcome %.80q is neither committed nor aborted", f.Outcome)
 	case len(f.Key) > MaxKeyBytes:
@@ -41,19 +49,25 @@ func ParseFilter(query url.Values) (Filter, error) {
 	return f, nil
 }
 
-// Recent is the latest transactions that one acceptor has coordinated, among those that match a filter.
+// Recent is the latest transactions that one acceptor has coordinated or been told of, among those that match a filter.
 type Recent struct {
-	Newest []Decided     `json:"newest"`   // at most MaxRecent
+	Newest []Decided     `json:"newest"`   // at most MaxRecent of each kind
 	Reach  time.Duration `json:"reach_ns"` // older ones may have been forgotten
 }
 
-// Decided is a transaction whose outcome is saved.
+// Decided is a try that has ended, as its coordinator saw it, or its client, or both.
 type Decided struct {
-	ID          keelwright.ID `json:"id"`
+	ID          keelwright.ID `json:"id,omitzero"` // zero if no coordinator took it up
 	Coordinator uint16        `json:"coordinator"`
-	Outcome     string        `json:"outcome"`
+	Outcome     string        `json:"outcome"` // "unknown" if only its client has told, and that stopped waiting
 	Age         time.Duration `json:"age_ns"`  // since it was decided
-	Took        time.Duration `json:"took_ns"` // at this coordinator
+	Took        time.Duration `json:"took_ns"` // in all
+	Retries     int           `json:"retries,omitempty"`
+	Client      string        `json:"client,omitempty"` // empty unless it has told of the try
+
+	Stages Stages        `json:"stages"`
+	Calls  []ServiceTime `json:"calls,omitempty"`
+	Votes  []ServiceTime `json:"votes,omitempty"`
 
 	Services []string `json:"services,omitempty"` // empty if the coordinator was only asked about its id
 	Key      string   `json:"key,omitempty"`
@@ -77,26 +91,39 @@ func routeRecent(mux *http.ServeMux, src Source) {
 
 // Recent asks every acceptor for the latest transactions that match a filter.
 func (c *Client) Recent(ctx context.Context, f Filter) []Answer[Recent] {
-	query := url.Values{"service": {f.Service}, "outcome": {f.Outcome}, "key": {f.Key}}
-	return askAll[Recent](ctx, c, "/v1/recent?"+query.Encode(), nil)
+	query := url.Values{"service": {f.Service}, "outcome": {f.Outcome}, "key": {f.Key}, "slower": {f.SlowerThan.String()}}
+	if f.ID != (keelwright.ID{}) {
+		query.Set("id", f.ID.String())
+	}
+	answers := askAll[Recent](ctx, c, "/v1/recent?"+query.Encode(), nil)
+	for _, a := range answers {
+		if a.View != nil { // an acceptor of an earlier release ignores these two
+			a.View.Newest = slices.DeleteFunc(a.View.Newest, func(d Decided) bool { return d.Took < f.SlowerThan || f.ID != keelwright.ID{} && d.ID != f.ID })
+		}
+	}
+	return answers
 }
 
-// MergeRecent lists the newest transactions once each, as told by the coordinator that knows most
+// MergeRecent lists the newest transactions once each, as told by their clients and the coordinator that knows most
 // about them. Its reach is that of the acceptor that remembers least, among those that answered.
 func MergeRecent(answers []Answer[Recent]) Recent {
 	merged := Recent{Newest: []Decided{}}
-	place := map[keelwright.ID]int{}
+	var all []Decided
 	for _, a := range answers {
-		if a.View == nil {
-			continue
+		if a.View != nil {
+			merged.Reach, all = min(cmp.Or(merged.Reach, a.View.Reach), a.View.Reach), append(all, a.View.Newest...)
 		}
-		merged.Reach = min(cmp.Or(merged.Reach, a.View.Reach), a.View.Reach)
-		for _, d := range a.View.Newest {
-			if i, repeated := place[d.ID]; !repeated {
-				place[d.ID], merged.Newest = len(merged.Newest), append(merged.Newest, d)
-			} else if d.tellsMore(merged.Newest[i]) {
-				merged.Newest[i] = d
-			}
+	}
+	slices.SortStableFunc(all, func(x, y Decided) int { return cmp.Compare(x.Client, y.Client) }) // coordinators first
+	place := map[keelwright.ID]int{}
+	for _, d := range all {
+		switch i, repeated := place[d.ID]; {
+		case !repeated || d.ID == keelwright.ID{}:
+			place[d.ID], merged.Newest = len(merged.Newest), append(merged.Newest, d)
+		case d.Client != "":
+			merged.Newest[i].addClientsView(d)
+		case d.tellsMore(merged.Newest[i]):
+			merged.Newest[i] = d
 		}
 	}
 	slices.SortStableFunc(merged.Newest, func(x, y Decided) int { return cmp.Compare(x.Age, y.Age) })

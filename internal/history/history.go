@@ -1,12 +1,11 @@
-// Package history keeps an acceptor's latest decisions in memory, for an operator to search.
+// Package history keeps an acceptor's latest decisions, or its clients' latest tries, in memory, for an operator to search.
 // Nothing in the protocol reads it, and it is lost when the process ends.
 //
 // Entries are appended to chunks of bytes, and the oldest chunk is dropped when there are too many.
 // So the bound is on memory, whatever the entries hold, and the garbage collector has no pointers to
 // follow. Bytes that have been written never change, so a search reads them without the lock.
 //
-//	entry  id(36) at(8) took(8) outcome(1) cause(1) text(key) text(service) text(reason) text(name)... size(2)
-//	text   length(2) bytes
+//	entry  at(8) try size(2)
 //
 // Numbers are little-endian. An entry ends with its size, since a search goes from the newest back.
 package history
@@ -20,36 +19,32 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/wire"
 )
 
 const (
 	chunkBytes = 64 << 10
-	// Aborts have their own room, so that a flood of commits does not push out what an operator looks for.
+	// Failures and slow commits have their own room, so that a flood of others does not push out what an operator looks for.
 	commitChunks = 256 // 16 MiB
 	abortChunks  = 64  // 4 MiB
+	slowChunks   = 64
 
-	headBytes    = protocol.IDBytes + 8 + 8 + 1 + 1
-	maxTextBytes = 256 // the limit of a key and of a reason; anything longer is cut
+	slowAfter = 100 * time.Millisecond
 )
 
-// An Entry is one decided transaction.
+// An Entry is a try that has been found.
 type Entry struct {
-	ID       protocol.ID
-	Outcome  protocol.Outcome // committed or aborted
-	Why      protocol.Why
-	Took     time.Duration
-	Services []string
-	Key      []byte
-
-	Age time.Duration // since it was added; set by [History.Search]
+	protocol.Try
+	Age time.Duration // since it was added
 }
 
 // A History is safe for concurrent use.
 type History struct {
 	origin time.Time
 
-	mu              sync.Mutex
-	commits, aborts ring
+	mu                           sync.Mutex
+	commits, slowCommits, aborts ring
+	scratch                      []byte
 }
 
 type ring struct {
@@ -60,20 +55,23 @@ type ring struct {
 
 // New returns an empty history, which takes memory only as it fills.
 func New() *History {
-	return &History{origin: time.Now(), commits: ring{most: commitChunks}, aborts: ring{most: abortChunks}}
+	return &History{origin: time.Now(), commits: ring{most: commitChunks}, slowCommits: ring{most: slowChunks}, aborts: ring{most: abortChunks}}
 }
 
-// Add copies an entry.
-func (h *History) Add(e *Entry) {
-	at := time.Since(h.origin)
+// Add copies a try.
+func (h *History) Add(t *protocol.Try) {
 	r := &h.commits
-	if e.Outcome != protocol.Committed {
+	if t.Outcome != protocol.Committed {
 		r = &h.aborts
+	} else if t.Took >= slowAfter {
+		r = &h.slowCommits
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	chunk := r.roomFor(e.size())
-	*chunk = e.appendTo(*chunk, at)
+	b := wire.AppendTry(binary.LittleEndian.AppendUint64(h.scratch[:0], uint64(time.Since(h.origin))), t)
+	h.scratch = binary.LittleEndian.AppendUint16(b, uint16(len(b)))
+	chunk := r.roomFor(len(h.scratch))
+	*chunk = append(*chunk, h.scratch...)
 }
 
 func (r *ring) roomFor(size int) *[]byte {
@@ -88,9 +86,11 @@ func (r *ring) roomFor(size int) *[]byte {
 
 // A Query selects the entries that match each of its fields that is set.
 type Query struct {
-	Outcome protocol.Outcome
+	Outcome protocol.Outcome // Aborted also selects the tries whose clients stopped waiting
 	Service string
 	Key     string
+	ID      protocol.ID
+	AtLeast time.Duration // in all
 }
 
 // Search returns at most limit entries, newest first. Every entry that is younger than reach is still
@@ -98,11 +98,14 @@ type Query struct {
 func (h *History) Search(q Query, limit int) (found []Entry, reach time.Duration) {
 	var rings []ring
 	h.mu.Lock()
-	for outcome, r := range map[protocol.Outcome]ring{protocol.Committed: h.commits, protocol.Aborted: h.aborts} {
-		if q.Outcome == protocol.Undecided || q.Outcome == outcome {
-			r.chunks = slices.Clone(r.chunks)
-			rings = append(rings, r)
-		}
+	if q.Outcome != protocol.Aborted {
+		rings = append(rings, h.commits, h.slowCommits)
+	}
+	if q.Outcome != protocol.Committed {
+		rings = append(rings, h.aborts)
+	}
+	for i := range rings {
+		rings[i].chunks = slices.Clone(rings[i].chunks)
 	}
 	h.mu.Unlock()
 
@@ -119,10 +122,13 @@ func (h *History) Search(q Query, limit int) (found []Entry, reach time.Duration
 }
 
 func (r ring) search(q Query, limit int, now time.Duration) (found []Entry) {
-	service, key := appendText(nil, q.Service), appendText(nil, q.Key)
+	service, key, digest := []byte(q.Service), []byte(q.Key), q.ID.Digest[:]
+	if q.ID == (protocol.ID{}) {
+		digest = nil
+	}
 	// This rules out most chunks and entries without decoding them.
 	mayMatch := func(b []byte) bool {
-		return (q.Key == "" || bytes.Contains(b, key)) && (q.Service == "" || bytes.Contains(b, service))
+		return bytes.Contains(b, digest) && bytes.Contains(b, key) && bytes.Contains(b, service)
 	}
 	for _, chunk := range slices.Backward(r.chunks) {
 		if !mayMatch(chunk) {
@@ -133,7 +139,7 @@ func (r ring) search(q Query, limit int, now time.Duration) (found []Entry) {
 			if chunk, last = cutLast(chunk); !mayMatch(last) {
 				continue
 			}
-			if e := decode(last, now); q.matches(e) {
+			if e := (Entry{wire.DecodeTry(last[8:]), now - timeOf(last)}); q.matches(e) {
 				if found = append(found, e); len(found) >= limit {
 					return found
 				}
@@ -144,27 +150,8 @@ func (r ring) search(q Query, limit int, now time.Duration) (found []Entry) {
 }
 
 func (q Query) matches(e Entry) bool {
-	return (q.Key == "" || q.Key == string(e.Key)) && (q.Service == "" || q.Service == e.Why.Service || slices.Contains(e.Services, q.Service))
-}
-
-func (e *Entry) size() int {
-	n := headBytes + textSize(e.Key) + textSize(e.Why.Service) + textSize(e.Why.Reason) + 2
-	for _, name := range e.Services {
-		n += textSize(name)
-	}
-	return n
-}
-
-func (e *Entry) appendTo(b []byte, at time.Duration) []byte {
-	start, id := len(b), e.ID.Bytes()
-	b = binary.LittleEndian.AppendUint64(append(b, id[:]...), uint64(at))
-	b = binary.LittleEndian.AppendUint64(b, uint64(e.Took))
-	b = append(b, byte(e.Outcome), byte(e.Why.Cause))
-	b = appendText(appendText(appendText(b, e.Key), e.Why.Service), e.Why.Reason)
-	for _, name := range e.Services {
-		b = appendText(b, name)
-	}
-	return binary.LittleEndian.AppendUint16(b, uint16(len(b)-start))
+	return e.Took >= q.AtLeast && (q.ID == protocol.ID{} || q.ID == e.ID) &&
+		(q.Key == "" || q.Key == string(e.Key)) && (q.Service == "" || q.Service == e.Why.Service || slices.Contains(e.Services, q.Service))
 }
 
 // cutLast takes the newest entry off a chunk, and returns it without its size.
@@ -174,26 +161,4 @@ func cutLast(chunk []byte) (before, entry []byte) {
 	return chunk[:start], chunk[start:end]
 }
 
-func timeOf(entry []byte) time.Duration {
-	return time.Duration(binary.LittleEndian.Uint64(entry[protocol.IDBytes:]))
-}
-
-func decode(b []byte, now time.Duration) Entry {
-	var texts []string
-	for rest := b[headBytes:]; len(rest) > 0; {
-		end := 2 + int(binary.LittleEndian.Uint16(rest))
-		texts, rest = append(texts, string(rest[2:end])), rest[end:]
-	}
-	return Entry{
-		ID: protocol.IDFromBytes([protocol.IDBytes]byte(b)), Age: now - timeOf(b), Took: time.Duration(binary.LittleEndian.Uint64(b[protocol.IDBytes+8:])),
-		Outcome: protocol.Outcome(b[headBytes-2]), Why: protocol.Why{Cause: protocol.Cause(b[headBytes-1]), Service: texts[1], Reason: texts[2]},
-		Key: []byte(texts[0]), Services: texts[3:],
-	}
-}
-
-func textSize[T string | []byte](text T) int { return 2 + min(len(text), maxTextBytes) }
-
-func appendText[T string | []byte](b []byte, text T) []byte {
-	text = text[:min(len(text), maxTextBytes)]
-	return append(binary.LittleEndian.AppendUint16(b, uint16(len(text))), text...)
-}
+func timeOf(entry []byte) time.Duration { return time.Duration(binary.LittleEndian.Uint64(entry)) }

@@ -12,8 +12,8 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-func entry(n uint32, outcome protocol.Outcome, key string, services ...string) *Entry {
-	return &Entry{ID: protocol.ID{Epoch: protocol.Epoch{Number: n}}, Outcome: outcome, Key: []byte(key), Services: services, Took: time.Millisecond}
+func entry(n uint32, outcome protocol.Outcome, key string, services ...string) *protocol.Try {
+	return &protocol.Try{ID: protocol.ID{Epoch: protocol.Epoch{Number: n}}, Outcome: outcome, Key: []byte(key), Services: services, Took: time.Millisecond}
 }
 
 func numbers(found []Entry) (all []uint32) {
@@ -27,7 +27,7 @@ func TestSearch(t *testing.T) {
 	h := New()
 	declined := entry(2, protocol.Aborted, "order-1", "yard", "vessel")
 	declined.Why = protocol.Why{Cause: protocol.Declined, Service: "yard", Reason: "customs"}
-	for _, e := range []*Entry{entry(1, protocol.Committed, "yard", "vessel"), declined, entry(3, protocol.Committed, "order-1", "yard"), entry(4, protocol.Committed, "order-12", "yard-2")} {
+	for _, e := range []*protocol.Try{entry(1, protocol.Committed, "yard", "vessel"), declined, entry(3, protocol.Committed, "order-1", "yard"), entry(4, protocol.Committed, "order-12", "yard-2")} {
 		h.Add(e)
 		time.Sleep(time.Millisecond) // some clocks are coarse
 	}
@@ -45,7 +45,7 @@ func TestSearch(t *testing.T) {
 		}
 	}
 	found, _ := h.Search(Query{Outcome: protocol.Aborted}, 1)
-	if declined.Age = found[0].Age; !reflect.DeepEqual(found[0], *declined) {
+	if !reflect.DeepEqual(found[0].Try, *declined) {
 		t.Errorf("found %+v, want %+v", found[0], *declined)
 	}
 }
@@ -80,7 +80,21 @@ func TestTheLargestEntriesStayWithinTheBound(t *testing.T) {
 	}
 }
 
-func booking(n int) *Entry {
+func TestASlowCommitOutlastsAFloodOfQuickOnes(t *testing.T) {
+	h, slow := New(), booking(0)
+	slow.ID.Digest[0], slow.Took = 1, time.Second
+	h.Add(slow)
+	for quick := entry(1, protocol.Committed, "", slices.Repeat([]string{strings.Repeat("s", protocol.MaxNameBytes)}, protocol.MaxServices)...); !h.commits.wrapped; {
+		h.Add(quick)
+	}
+	for _, q := range []Query{{ID: slow.ID}, {AtLeast: time.Second}} {
+		if found, _ := h.Search(q, 10); len(found) != 1 || found[0].ID != slow.ID {
+			t.Errorf("%+v found %v", q, numbers(found))
+		}
+	}
+}
+
+func booking(n int) *protocol.Try {
 	return entry(uint32(n), protocol.Committed, fmt.Sprint("order-", n), "vessel-017", "yard-204", "customs-031", "billing-002", "reefer-399")
 }
 

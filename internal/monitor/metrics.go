@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -18,6 +19,7 @@ const (
 	// maxNamedServices bounds the series: any service that is heard of later is added to otherServices.
 	maxNamedServices = 128
 	otherServices    = "(other)" // not a valid name
+	noService        = "(none)"
 )
 
 // A collector turns one status into metrics, so that a scrape takes one of the acceptor's turns
@@ -60,6 +62,7 @@ func (o output) health(s admin.Status) {
 	o.gauge("disk_spare_bytes", "Free space beyond its reserve. Below zero, transactions that need this disk are refused.", spare)
 	o.gauge("missing_lists", "Lists that it has yet to copy, or to see closed after a restart.", float64(s.MissingLists))
 	o.gauge("open_epochs", "Epochs that have not closed, in memory or spilled.", float64(s.OpenEpochs))
+	o.gauge("cannot_connect", "Names whose credentials it has turned away in the last minute.", float64(len(s.CannotConnect)))
 	o.gauge("clients", "Clients connected.", float64(s.Clients))
 	o.histogram("sync_seconds", "How long the log's syncs take.", s.Sync)
 	const busy = "Time that the busiest thread of a kind has worked. The group is at its top rate when either works all the time."
@@ -75,7 +78,8 @@ func (o output) health(s admin.Status) {
 func (o output) transactions(s admin.Status) {
 	o.counter("commits_total", "Commits that it concluded as coordinator.", float64(s.Committed))
 	for cause := range protocol.Invalid + 1 {
-		label := strings.ReplaceAll(cause.String(), " ", "_")
+		label := causeLabel(cause.String())
+		o.failedTries(noService, cause.String(), s.FailedTries[cause.String()])
 		o.counter("aborts_total", "Aborts that it concluded as coordinator.", float64(s.Aborts[cause.String()]), "cause", label)
 		o.counter("refusals_total", "Submissions that it refused. The client may have tried another acceptor.", float64(s.Refusals[cause.String()]), "cause", label)
 	}
@@ -83,6 +87,13 @@ func (o output) transactions(s admin.Status) {
 	o.gauge("in_flight", "Undecided transactions that it is coordinating.", float64(s.InFlight))
 	o.gauge("oldest_undecided_seconds", "How long it has been coordinating the oldest of those.", s.Oldest.Seconds())
 	o.histogram("wait_seconds", "From admitting a transaction until its outcome is saved.", s.Wait)
+}
+
+func causeLabel(cause string) string { return strings.ReplaceAll(cause, " ", "_") }
+
+func (o output) failedTries(service, cause string, n uint64) {
+	o.counter("failed_tries_total", "Tries that failed before any coordinator took them up, as in a step or a handler. Their clients tell one acceptor each.",
+		float64(n), "participant", service, "cause", causeLabel(cause))
 }
 
 func (o output) link(l admin.Link) {
@@ -115,6 +126,10 @@ func (o output) service(s admin.Service) {
 	o.gauge("service_in_flight", "Votes that it is waiting for.", float64(s.InFlight), label...)
 	o.gauge("service_limit", "How many it will wait for before it refuses transactions.", float64(s.Limit), label...)
 	o.gauge("service_kept_lists", "Closed lists kept past retention, because the service has not settled them.", float64(s.KeptLists), label...)
+	o.gauge("service_oldest_unapplied_seconds", "The age of the oldest part that is decided, and that the service says it has not applied.", s.OldestUnapplied.Seconds(), label...)
+	for cause, n := range s.FailedTries {
+		o.failedTries(s.Name, cause, n)
+	}
 	o.counter("service_aborts_total", "Aborts that the service caused.", float64(s.Aborts), label...)
 	o.counter("service_refusals_total", "Refusals that the service caused.", float64(s.Refusals), label...)
 	o.ch <- prometheus.MustNewConstSummary(o.describe("service_vote_seconds", "How long its prepared votes took.", label), s.Votes, s.VoteSeconds, nil)
@@ -124,7 +139,7 @@ func (o output) service(s admin.Service) {
 func (c *collector) bound(services []admin.Service) (bounded []admin.Service) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	other := admin.Service{Name: otherServices, Connected: true}
+	other := admin.Service{Name: otherServices, Connected: true, FailedTries: map[string]uint64{}}
 	for _, s := range services {
 		if c.named[s.Name] || len(c.named) < maxNamedServices {
 			c.named[s.Name], bounded = true, append(bounded, s)
@@ -134,7 +149,10 @@ func (c *collector) bound(services []admin.Service) (bounded []admin.Service) {
 		other.InFlight, other.Limit = other.InFlight+s.InFlight, other.Limit+s.Limit
 		other.Votes, other.VoteSeconds = other.Votes+s.Votes, other.VoteSeconds+s.VoteSeconds
 		other.Aborts, other.Refusals = other.Aborts+s.Aborts, other.Refusals+s.Refusals
-		other.KeptLists += s.KeptLists
+		other.KeptLists, other.OldestUnapplied = other.KeptLists+s.KeptLists, max(other.OldestUnapplied, s.OldestUnapplied)
+		for cause, n := range s.FailedTries {
+			other.FailedTries[cause] += n
+		}
 	}
 	if len(bounded) < len(services) {
 		bounded = append(bounded, other)
@@ -142,7 +160,7 @@ func (c *collector) bound(services []admin.Service) (bounded []admin.Service) {
 	return bounded
 }
 
-// An output takes one scrape's metrics. A label is a name and a value, or nothing.
+// An output takes one scrape's metrics. Labels are names and values in turn.
 type output struct {
 	ch     chan<- prometheus.Metric
 	common prometheus.Labels
@@ -150,8 +168,8 @@ type output struct {
 
 func (o output) describe(name, help string, label []string) *prometheus.Desc {
 	labels := maps.Clone(o.common)
-	if label != nil {
-		labels[label[0]] = label[1]
+	for pair := range slices.Chunk(label, 2) {
+		labels[pair[0]] = pair[1]
 	}
 	return prometheus.NewDesc("keelwright_"+name, help, nil, labels)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -63,8 +64,10 @@ func TestServicesBeyondTheBoundShareASeries(t *testing.T) {
 		services = append(services, admin.Service{Name: fmt.Sprint("old-", i), Votes: 1})
 	}
 	c.bound(services)
-	got := c.bound(append([]admin.Service{{Name: "a", Connected: true, Votes: 10}, {Name: "b", Votes: 20}}, services...))
-	if len(got) != maxNamedServices+1 || got[0] != services[0] || got[maxNamedServices] != (admin.Service{Name: otherServices, Votes: 30}) {
+	failed := map[string]uint64{"failed": 3}
+	got := c.bound(append([]admin.Service{{Name: "a", Connected: true, Votes: 10}, {Name: "b", Votes: 20, FailedTries: failed}}, services...))
+	if len(got) != maxNamedServices+1 || !reflect.DeepEqual(got[0], services[0]) ||
+		!reflect.DeepEqual(got[maxNamedServices], admin.Service{Name: otherServices, Votes: 30, FailedTries: failed}) {
 		t.Errorf("%d services, from %+v to %+v", len(got), got[0], got[len(got)-1])
 	}
 }

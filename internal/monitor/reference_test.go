@@ -31,18 +31,21 @@ func TestReferenceOfMetrics(t *testing.T) {
 	page := referenceIntroduction + generated.Header("metric", "type", "label", "meaning")
 	values := map[string][]string{}
 	for _, family := range families {
-		name := ""
+		var names []string
 		for _, metric := range family.Metric {
 			for _, label := range metric.Label {
 				if label.GetName() != "acceptor" && label.GetName() != "group" {
-					name = "`" + label.GetName() + "`"
+					name := "`" + label.GetName() + "`"
+					if !slices.Contains(names, name) {
+						names = append(names, name)
+					}
 					values[name] = append(values[name], "`"+label.GetValue()+"`")
 				}
 			}
 		}
-		page += generated.Row("`"+family.GetName()+"`", strings.ToLower(family.GetType().String()), name, family.GetHelp())
+		page += generated.Row("`"+family.GetName()+"`", strings.ToLower(family.GetType().String()), strings.Join(names, ", "), family.GetHelp())
 	}
-	values["`peer`"], values["`participant`"] = []string{"the id of an acceptor"}, []string{"the name of a service"}
+	values["`peer`"], values["`participant`"] = []string{"the id of an acceptor"}, []string{"the name of a service, `(other)` beyond the first 128, or `(none)`"}
 	page += "\n" + generated.Header("label", "values")
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		slices.Sort(values[name])

@@ -63,3 +63,13 @@ func WhyNot(err error) *protocol.Why {
 	}
 	return &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
 }
+
+// A CallError is that of a call over HTTP or gRPC that brought no receipts back. It adds the service, for telemetry.
+type CallError struct {
+	Service string
+	Err     error
+}
+
+func (e *CallError) Error() string { return e.Err.Error() }
+
+func (e *CallError) Unwrap() error { return e.Err }

@@ -52,6 +52,7 @@ func (s *server) openLinks(ctx context.Context, first *node.Node, cfg transport.
 		}
 		shard := pipe.addShard(n)
 		n.Attach(shard)
+		shard.telemetry, n.OnRejected = s.telemetry, s.telemetry.reject
 		n.Endpoint.Flushed = func(now time.Duration, p transport.Peer) { shard.measure(now, protocol.Peer(p)) }
 		port.Join(i, n.Endpoint)
 		all[i] = runningLink{node: n, shard: shard}

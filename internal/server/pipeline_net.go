@@ -19,6 +19,7 @@ type machineNet struct {
 // A route is a session's shard, and its measures.
 type route struct {
 	shard                       *shard
+	who                         protocol.Identity
 	roundTrip, distance, behind gauge
 }
 

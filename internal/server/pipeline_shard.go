@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/wire"
 )
 
 // A shard waits while the state machine has this many of its messages still to take, or has left one for this long. A
@@ -28,11 +29,14 @@ type shard struct {
 	node protocol.Network
 	link link
 
+	telemetry *telemetry // nil if peers are not asked for any
+
 	// Only its own turns use these.
 	collected []input
 	sending   []output
 	routes    map[protocol.Peer]*route
 	layout    protocol.Layout
+	decoder   wire.Decoder
 	waited    time.Duration // for the machine, in all
 
 	// The pipeline's mu guards these.
@@ -66,7 +70,10 @@ func (p *pipeline) addShard(node protocol.Network) *shard {
 
 // Connected implements [protocol.Machine].
 func (s *shard) Connected(now protocol.Time, peer protocol.Peer, who protocol.Identity) {
-	r := &route{shard: s}
+	r := &route{shard: s, who: who}
+	if s.telemetry != nil && who.Role != protocol.RoleAcceptor {
+		s.node.Send(peer, protocol.Response{Tag: protocol.TelemetryTag})
+	}
 	s.routes[peer] = r
 	s.measure(now, peer)
 	s.tell(func(now protocol.Time) {
@@ -77,6 +84,9 @@ func (s *shard) Connected(now protocol.Time, peer protocol.Peer, who protocol.Id
 
 // Disconnected implements [protocol.Machine].
 func (s *shard) Disconnected(_ protocol.Time, peer protocol.Peer) {
+	if s.telemetry != nil {
+		s.telemetry.forget(s.routes[peer])
+	}
 	delete(s.routes, peer)
 	s.tell(func(now protocol.Time) {
 		delete(s.pipe.net.routes, peer)
@@ -93,6 +103,12 @@ func (s *shard) tell(news func(protocol.Time)) { s.collected = append(s.collecte
 
 // Receive implements [protocol.Machine].
 func (s *shard) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message) {
+	if r, ok := m.(protocol.Response); ok && r.Tag == protocol.TelemetryTag && r.Service == "" && s.telemetry != nil {
+		if report, err := s.decoder.DecodeTelemetry(r.Body); err == nil { // or else the machine counts it against its sender
+			s.telemetry.take(s.routes[from], report)
+			return
+		}
+	}
 	s.collected = append(s.collected, input{from: from, message: m})
 }
 

@@ -60,6 +60,13 @@ func (s *servicesFile) names(revoked func(key string) bool) []string {
 	return slices.Sorted(maps.Keys(s.keys))
 }
 
+func (s *servicesFile) has(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, ok := s.keys[name]
+	return ok
+}
+
 // note is called in the acceptor's turns, so it leaves the disk to [servicesFile.follow].
 func (s *servicesFile) note(who protocol.Identity) {
 	s.mu.Lock()

@@ -29,6 +29,9 @@ type Caller struct {
 	pending map[uint64]*Outgoing
 	due     flow.Timers[*Outgoing]
 
+	audience Audience
+	told     int // how often one of them has been chosen
+
 	usual      estimate // for any service, which follows the queues on the way
 	perService map[string]*callee
 }
@@ -160,6 +163,8 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 		return
 	}
 	switch o := c.pending[response.Tag]; {
+	case response.Tag == protocol.TelemetryTag && response.Service == "":
+		c.audience.add(from)
 	case o == nil || o.Service != response.Service:
 	case response.Why != nil:
 		c.onBounce(now, o, response.Why)

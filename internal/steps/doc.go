@@ -24,6 +24,7 @@
 //	caller.go     the client's end of a call, which repeats it until it is answered
 //	gate.go       where tries wait under overload
 //	host.go       the service's end
+//	audience.go   the acceptors that take telemetry from either end
 //	holder.go     one store's work, until it is prepared or discarded
 //	queries.go    questions about results, keys and what has been applied
 package steps

@@ -19,7 +19,13 @@ type listing struct {
 	InDoubt []inDoubt `json:"in_doubt"`
 	More    bool      `json:"more"` // some in doubt were not searched
 	admin.Recent
-	Silent []uint16 `json:"silent,omitempty"`
+	Laps   [][]admin.Lap `json:"laps"` // of each of the newest
+	Silent []uint16      `json:"silent,omitempty"`
+}
+
+type try struct {
+	admin.Decided
+	Laps []admin.Lap `json:"laps"`
 }
 
 func (c *Console) transactions(w http.ResponseWriter, r *http.Request) {
@@ -32,6 +38,9 @@ func (c *Console) transactions(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	answers, latest := c.client.Recent(ctx, f), c.latest.Load()
 	l := listing{InDoubt: []inDoubt{}, More: latest.more, Recent: admin.MergeRecent(answers)}
+	for _, d := range l.Newest {
+		l.Laps = append(l.Laps, d.Laps())
+	}
 	for _, a := range admin.Silent(answers) {
 		l.Silent = append(l.Silent, a.Acceptor)
 	}
@@ -50,7 +59,14 @@ func (c *Console) transaction(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	recent := make(chan *try, 1)
+	go func() {
+		defer close(recent)
+		if d := admin.MergeRecent(c.client.Recent(r.Context(), admin.Filter{ID: id})).Find(id); d != nil {
+			recent <- &try{*d, d.Laps()}
+		}
+	}()
 	views := c.client.Transaction(r.Context(), id)
 	verdict := admin.Conclude(views)
-	reply(w, map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views})
+	reply(w, map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views, "try": <-recent})
 }

@@ -30,6 +30,9 @@ type overview struct {
 	Services  []admin.ServiceSummary `json:"services"` // worst first
 	History   []point                `json:"history"`
 
+	Unapplied     []admin.Unapplied `json:"unapplied"`
+	CannotConnect []admin.Rejected  `json:"cannot_connect"`
+
 	inDoubt []inDoubt // oldest first
 	more    bool      // some acceptor has more than it described
 }
@@ -54,6 +57,7 @@ type point struct {
 	Committed float64       `json:"committed"`
 	Aborted   float64       `json:"aborted"`
 	Refused   float64       `json:"refused"`
+	Failed    float64       `json:"failed"` // before they were submitted
 	Median    time.Duration `json:"p50_ns"`
 	Tail      time.Duration `json:"p99_ns"`
 }
@@ -86,6 +90,11 @@ func (w *watcher) sample(ctx context.Context) {
 	slices.SortStableFunc(o.Services, func(x, y admin.ServiceSummary) int {
 		return cmp.Or(cmp.Compare(min(len(x.ConnectedTo), 1), min(len(y.ConnectedTo), 1)), cmp.Compare(y.Latency, x.Latency))
 	})
+	o.CannotConnect = admin.CannotConnect(statuses)
+	o.Unapplied, _ = admin.MergeUnapplied(pending)
+	for i, u := range o.Unapplied {
+		o.Unapplied[i].Error = u.Obstacle()
+	}
 	var oldest []admin.Progress
 	oldest, o.more = admin.MergePending(pending)
 	for _, p := range oldest {
@@ -95,6 +104,15 @@ func (w *watcher) sample(ctx context.Context) {
 		o.follow(before)
 	}
 	w.latest.Store(o)
+}
+
+func failedTries(s *admin.Status) (sum float64) {
+	for _, svc := range append([]admin.Service{{FailedTries: s.FailedTries}}, s.Services...) {
+		for _, n := range svc.FailedTries {
+			sum += float64(n)
+		}
+	}
+	return sum
 }
 
 // follow works out the rates. Counters begin again with each incarnation, so an acceptor counts only if
@@ -123,6 +141,7 @@ func (o *overview) follow(before *overview) {
 		p.Committed += a.Rate
 		p.Aborted += float64(is.Aborted-was.Aborted) / seconds
 		p.Refused += float64(is.Refused-was.Refused) / seconds
+		p.Failed += max(failedTries(is)-failedTries(was), 0) / seconds
 	}
 	p.Median, p.Tail = wait.Quantile(0.5), wait.Quantile(0.99)
 	o.History = slices.Concat(before.History[max(len(before.History)+1-keptPoints, 0):], []point{p})

@@ -58,6 +58,7 @@ func (co *collector) onSubmit(from *session, m protocol.Submit) {
 	c.watch(from.peer)
 	c.parts, c.roster, c.bytes, c.retries, c.span = parts, roster, m.PayloadBytes(), m.Retries, m.Span
 	c.stepped, c.again = newStepped(from, m), m.Again
+	c.queued = m.Age
 	services := make([]string, len(parts))
 	for i, p := range parts {
 		services[i] = p.Service

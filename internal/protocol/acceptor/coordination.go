@@ -40,6 +40,7 @@ type coordination struct {
 	bytes     int      // of its payloads
 	again     bool     // another coordinator may have asked for its votes
 	enteredAt protocol.Time
+	queued    time.Duration // how long its client had waited by then
 	reservation
 
 	// Paxos.
@@ -58,7 +59,8 @@ type part struct {
 	service *service
 	askedOn protocol.Peer // 0 until it is asked
 	askedAt protocol.Time
-	awaited bool // it counts against the service's limit
+	took    time.Duration // until its vote came
+	awaited bool          // it counts against the service's limit
 }
 
 func (c *coordination) watch(p protocol.Peer) {

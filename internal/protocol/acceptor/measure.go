@@ -50,12 +50,20 @@ type ServiceMeasures struct {
 
 // Decided describes a transaction to [Config.OnDecided], and is valid only during that call.
 type Decided struct {
-	ID           protocol.ID
-	Outcome      protocol.Outcome
-	Why          protocol.Why
-	Took         time.Duration
-	Services     []string // empty if we were only asked about its id
+	protocol.Try          // it has no services if we were only asked about its id
 	Instructions [][]byte // its payloads, if they are those of package steps
+}
+
+// voteTimes counts a vote that has not come until now.
+func (c *coordination) voteTimes(now protocol.Time, into []time.Duration) []time.Duration {
+	for i := range c.parts {
+		if p := &c.parts[i]; p.awaited {
+			into = append(into, now-p.askedAt)
+		} else {
+			into = append(into, p.took)
+		}
+	}
+	return into
 }
 
 func (c *coordination) instructions(into [][]byte) [][]byte {
@@ -75,7 +83,9 @@ func (an *announcer) measureDecision(c *coordination, outcome protocol.Outcome, 
 		an.measures.Wait.add(an.now - c.enteredAt)
 	}
 	if an.cfg.OnDecided != nil && outcome != protocol.Expired {
-		an.decided = Decided{c.id, outcome, why, an.now - c.enteredAt, c.Services(), c.instructions(an.decided.Instructions[:0])}
+		d, took := &an.decided, an.now-c.enteredAt
+		d.Try = protocol.Try{ID: c.id, Outcome: outcome, Why: why, Retries: c.retries, Took: c.queued + took, Services: c.Services(), Times: c.voteTimes(an.now, d.Times[:0])}
+		d.Stages[protocol.Queued], d.Stages[protocol.Deciding], d.Instructions = c.queued, took, c.instructions(d.Instructions[:0])
 		an.cfg.OnDecided(&an.decided)
 	}
 	if outcome != protocol.Aborted {

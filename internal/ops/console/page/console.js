@@ -5,7 +5,7 @@ const byId = id => document.getElementById(id);
 const show = (id, ...content) => byId(id).replaceChildren(...content);
 
 // The fragment holds the filters and the open transaction, so that a link to them can be shared.
-const filters = ['service', 'outcome', 'key'];
+const filters = ['service', 'outcome', 'key', 'slower'];
 const parameters = () => new URLSearchParams(location.hash.slice(1));
 const fragment = name => parameters().get(name) ?? '';
 const linkTo = changes =>
@@ -33,7 +33,7 @@ async function get(path) {
 
 // health is that of the worst group, and then of the services. An acceptor serves only while it
 // reaches a majority.
-function health({acceptors, services}) {
+function health({acceptors, services, unapplied}) {
   const groups = Map.groupBy(acceptors, a => a.group);
   const {group, size, majority, serving} = [...groups.values()]
     .map(members => ({...members[0], serving: members.filter(a => a.view?.serving).length}))
@@ -42,6 +42,7 @@ function health({acceptors, services}) {
   const down = services.filter(s => s.state === 'down');
   const absent = down.length === 1 ? `${down[0].name} is down` : `${count(down.length)} services are down`;
   if (serving === size && down.length) return pill('warn', `Degraded: ${absent}; all ${acceptors.length} acceptors are serving`);
+  if (serving === size && unapplied[0]?.age_ns > 5e9) return pill('warn', `Degraded: ${unapplied[0].service} has not applied a part`);
   if (serving === size) return pill('good', `Healthy: all ${acceptors.length} acceptors are serving`);
   if (serving === 0) return pill('bad', `No majority${where}: nothing can be decided`);
   return pill('warn', `Degraded: ${serving} of ${size} are serving${where}` + (serving <= majority ? ', with none to spare' : '') +
@@ -76,11 +77,36 @@ const doubtRow = ({id, age_ns, prepared, waiting_for}) => [
   idLink(id), duration(age_ns), waiting_for, html('span', {title: prepared?.join(', ') ?? ''}, prepared?.length ?? '–'),
 ];
 
-const recentRow = ({id, outcome, age_ns, took_ns, services, key, service, cause, reason}) => [
-  idLink(id), pill(outcome === 'committed' ? 'good' : 'bad', outcome), `${duration(age_ns)} ago`, duration(took_ns),
-  services?.join(', ') ?? muted('not known'), key ? html('a', {href: linkTo({key})}, key) : muted('–'),
-  [service, cause, reason].filter(Boolean).join(': '),
+// servicesOf gives each service the time of its calls and its vote.
+function servicesOf({services, calls = [], votes = []}) {
+  const timeOf = name => [...calls, ...votes].reduce((sum, t) => sum + (t.service === name ? t.took_ns : 0), 0);
+  return services?.flatMap((name, i) => [i ? ', ' : '', name, timeOf(name) ? muted(` ${duration(timeOf(name))}`) : '']) ?? muted('not known');
+}
+
+const tones = {committed: 'good', aborted: 'bad'};
+
+const recentRow = (t, laps) => [
+  t.id ? idLink(t.id) : muted('not submitted'), pill(tones[t.outcome] ?? 'warn', t.outcome), `${duration(t.age_ns)} ago`,
+  html('span', {title: (laps ?? []).map(lap => `${lap.name}: ${duration(lap.took_ns)}`).join('\n')}, duration(t.took_ns)),
+  servicesOf(t), t.key ? html('a', {href: linkTo({key: t.key})}, t.key) : muted('–'),
+  [t.service, t.cause, t.reason].filter(Boolean).join(': '),
 ];
+
+const lapRow = ({name, took_ns, within}, whole) =>
+  [html('span', {class: within ? 'within' : ''}, name), duration(took_ns), bar(within ? 'second' : 'main', Math.min(took_ns / whole, 1))];
+
+const timeTable = ({took_ns, client, laps}) => table(['Where its time went', ['Took', 'number'], ''],
+  [[html('b', {}, client ? `in all, at ${client}` : 'from its submission'), duration(took_ns), ''], ...(laps ?? []).map(lap => lapRow(lap, took_ns))]);
+
+function showTrouble({services, unapplied, cannot_connect}) {
+  const rows = [
+    ...unapplied.map(u => [u.service, [idLink(u.id), ` is ${u.outcome}, and not applied after ${duration(u.age_ns)}: ${u.error}`]]),
+    ...(cannot_connect ?? []).map(({holder, reason}) => [holder, `cannot connect: ${reason}`]),
+    ...services.filter(s => s.trouble).map(({name, trouble}) => [name, trouble]),
+  ];
+  byId('attention').hidden = rows.length === 0;
+  show('trouble', table(['Who', ['What', 'prose']], rows, ''));
+}
 
 // showTransactions leaves the recent ones alone while they are paused or pointed at, unless the filter has changed.
 let shownQuery;
@@ -105,16 +131,18 @@ async function showTransactions() {
   show('reach', list.reach_ns ? `the acceptors remember at least the last ${duration(list.reach_ns)} ` : '',
     list.silent ? pill('warn', `no answer from acceptor ${list.silent.join(', ')}`) : '');
   show('recent', table(
-    ['Transaction', 'Outcome', ['Decided', 'number'], ['Took', 'number'], ['Services', 'prose'], ['Idempotency key', 'prose'], ['Why it aborted', 'prose']],
-    list.newest.map(recentRow), 'No recent transaction matches. An older one may have been forgotten, so this does not show that none committed.'));
+    ['Transaction', 'Outcome', ['Ended', 'number'], ['Took', 'number'], ['Services', 'prose'], ['Idempotency key', 'prose'], ['Why it failed', 'prose']],
+    list.newest.map((t, i) => recentRow(t, list.laps[i])), 'No recent transaction matches. An older one may have been forgotten, so this does not show that none committed.'));
 }
 
 function showOverview(o) {
   show('health', health(o));
+  showTrouble(o);
   showSeries('rates', 'rate-chart', o.history, [
     {key: 'committed', name: 'committed', tone: 'main'},
     {key: 'aborted', name: 'aborted', tone: 'warn'},
     {key: 'refused', name: 'refused', tone: 'bad'},
+    {key: 'failed', name: 'not submitted', tone: 'second'},
   ], count, 10);
   showSeries('waits', 'wait-chart', o.history, [
     {key: 'p50_ns', name: 'median', tone: 'main'},
@@ -154,10 +182,12 @@ async function showTransaction() {
   if (tx.error) {
     show('tx-summary', tx.error.message);
     show('tx-views');
+    show('tx-time');
     return;
   }
   const [, verdict, explanation] = tx.summary.match(/^([a-z]+):? (.*)$/s);
-  show('tx-summary', pill({committed: 'good', aborted: 'bad'}[tx.outcome] ?? 'warn', verdict), explanation);
+  show('tx-summary', pill(tones[tx.outcome] ?? 'warn', verdict), explanation);
+  show('tx-time', tx.try ? timeTable(tx.try) : '');
   show('tx-views', table(
     ['Acceptor', 'Role', 'Knows', 'Epoch', 'Ballot promised', 'Ballot accepted', ['Votes', 'prose']], tx.acceptors.map(viewRow)));
 }
@@ -193,10 +223,12 @@ onSubmit('sign-in', form => {
   sessionStorage.setItem('token', form.token.value.trim());
   form.reset();
 });
-onSubmit('filter', form => { location.hash = linkTo({service: form.service.value.trim(), outcome: form.outcome.value, key: form.key.value}); });
-byId('filter').outcome.addEventListener('change', () => byId('filter').requestSubmit());
+onSubmit('filter', form => {
+  location.hash = linkTo({service: form.service.value.trim(), outcome: form.outcome.value, key: form.key.value, slower: form.slower.value});
+});
+for (const name of ['outcome', 'slower']) byId('filter')[name].addEventListener('change', () => byId('filter').requestSubmit());
 byId('clear').addEventListener('click', () => {
-  location.hash = linkTo({service: '', outcome: '', key: ''});
+  location.hash = linkTo({service: '', outcome: '', key: '', slower: ''});
   readFragment();
 });
 byId('tx-close').addEventListener('click', () => { location.hash = linkTo({tx: ''}); });

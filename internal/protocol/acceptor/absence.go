@@ -1,0 +1,29 @@
+// Progress: a mistake in this file can only cost time.
+
+package acceptor
+
+import (
+	"fmt"
+	"time"
+)
+
+// absence tells an operator why a service gets no work from us, or is empty if it does.
+func (ps *peers) absence(svc *service) string {
+	s := svc.newest
+	if n := len(svc.sessions); n > 0 {
+		s = svc.sessions[n-1]
+	}
+	switch {
+	case svc.serving(ps.now):
+		return ""
+	case s == nil:
+		return "it has not connected since the acceptor started: it is not running, or its packets do not arrive"
+	case ps.sessions[s.peer] != s:
+		return fmt.Sprintf("it has been away for %v", (ps.now - max(svc.detachedAt, s.connectedAt)).Round(time.Second))
+	case s.suspect:
+		return fmt.Sprintf("it has not answered for %v", (ps.now - s.suspectSince).Round(time.Second))
+	case s.leaving:
+		return "it is shutting down"
+	}
+	return "it is connected, but its store has not been accepted: see its log"
+}

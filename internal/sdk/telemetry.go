@@ -1,0 +1,163 @@
+package sdk
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/wire"
+)
+
+// This file sends [protocol.Telemetry]. A report leaves in a turn that is being taken anyway, so only a quiet client
+// wakes for one, and a service that is well sends none.
+
+const (
+	// telemetryInterval is the longest that news waits for a report.
+	telemetryInterval = 500 * time.Millisecond
+	// maxUntoldTries bounds what a client keeps while no acceptor has room for a report.
+	maxUntoldTries = 1024
+	// A part that is younger than unappliedAfter is most likely just being applied.
+	unappliedAfter = 250 * time.Millisecond
+)
+
+func telemetryMessage(t protocol.Telemetry) protocol.Message {
+	return protocol.Response{Tag: protocol.TelemetryTag, Body: wire.EncodeTelemetry(t)}
+}
+
+// untoldTries is what a client has yet to report.
+type untoldTries struct {
+	timed  atomic.Bool   // a timer will set due
+	due    atomic.Bool   // the next turn reports
+	noRoom atomic.Uint64 // an overloaded client refuses millions a second, so those take no lock
+
+	mu       sync.Mutex
+	tries    []protocol.Try
+	failures []protocol.Failures
+}
+
+// NoteTry has an acceptor told of a try, whose slices must not change afterwards.
+func (c *Client) NoteTry(t *protocol.Try) {
+	u := &c.untold
+	u.mu.Lock()
+	if t.ID == (protocol.ID{}) {
+		u.count(t.Why, 1)
+	}
+	if len(u.tries) < maxUntoldTries {
+		u.tries = append(u.tries, *t)
+	}
+	if len(u.tries) == protocol.MaxTriesTold {
+		u.due.Store(true)
+	}
+	u.mu.Unlock()
+	c.tellSoon()
+}
+
+// NoteNoRoom counts a try that was refused for lack of room before it had done anything.
+func (c *Client) NoteNoRoom() {
+	c.untold.noRoom.Add(1)
+	c.tellSoon()
+}
+
+func (c *Client) tellSoon() {
+	if u := &c.untold; !u.timed.Load() && c.runner != nil && !u.timed.Swap(true) {
+		time.AfterFunc(telemetryInterval, func() {
+			u.timed.Store(false)
+			u.due.Store(true)
+			c.runner.Wake()
+		})
+	}
+}
+
+// count keeps the last places for failures without a service, so that each cause always has one.
+func (u *untoldTries) count(why protocol.Why, n uint64) {
+	i := slices.IndexFunc(u.failures, func(f protocol.Failures) bool { return f.Cause == why.Cause && f.Service == why.Service })
+	switch {
+	case i >= 0:
+		u.failures[i].Count += n
+	case why.Service == "" || len(u.failures) < protocol.MaxFailuresTold/2 && pki.CheckServiceName(why.Service) == nil:
+		u.failures = append(u.failures, protocol.Failures{Service: why.Service, Cause: why.Cause, Count: n})
+	default:
+		u.count(protocol.Why{Cause: why.Cause}, n)
+	}
+}
+
+// tellTries is called in each turn.
+func (c *Client) tellTries(now protocol.Time) {
+	u := &c.untold
+	if !u.due.Load() {
+		return
+	}
+	u.due.Store(false)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.tries) == 0 && u.noRoom.Load() == 0 {
+		return
+	}
+	to, ok := c.caller.Listener(now)
+	if !ok {
+		c.tellSoon()
+		return
+	}
+	if n := u.noRoom.Swap(0); n > 0 {
+		why := protocol.Why{Cause: protocol.Busy, Reason: fmt.Sprintf("the client or the cluster had no room for %d tries", n)}
+		u.count(why, n)
+		u.tries = append(u.tries, protocol.Try{Outcome: protocol.Aborted, Why: why})
+	}
+	for tries := range slices.Chunk(u.tries, protocol.MaxTriesTold) {
+		c.machine.Net.Send(to, telemetryMessage(protocol.Telemetry{Tries: tries, Failures: u.failures}))
+		u.failures = nil
+	}
+	u.tries = slices.Delete(u.tries, 0, len(u.tries))
+}
+
+// storeTrouble is what a service reports. It is touched only in the runner's turns.
+type storeTrouble struct {
+	due         protocol.Time
+	told        bool                     // the last report was not empty
+	reviewError error                    // of the last look at what the store holds
+	partErrors  map[protocol.Part]string // of the last try to apply each part
+}
+
+func (t *storeTrouble) noteFinished(part protocol.Part, err error) {
+	if err == nil {
+		return
+	}
+	if t.partErrors == nil {
+		t.partErrors = map[protocol.Part]string{}
+	}
+	t.partErrors[part] = err.Error()
+}
+
+// tellTrouble is called in each turn. Reviews of the store and the timers of its parts see to it that there are turns.
+func (p *Participant) tellTrouble(now protocol.Time) {
+	t := &p.trouble
+	if now < t.due {
+		return
+	}
+	t.due = now + telemetryInterval/2
+	parts := p.machine.Unapplied(now)
+	held := map[protocol.Part]bool{}
+	for i := range parts {
+		held[parts[i].Part], parts[i].Error = true, t.partErrors[parts[i].Part]
+	}
+	maps.DeleteFunc(t.partErrors, func(part protocol.Part, _ string) bool { return !held[part] })
+	parts = slices.DeleteFunc(parts, func(u protocol.Unapplied) bool { return u.Age < unappliedAfter })
+
+	report := protocol.Telemetry{Unapplied: parts[:min(len(parts), protocol.MaxUnappliedTold)], UnappliedTotal: uint32(len(parts))}
+	if t.reviewError != nil {
+		report.StoreError = t.reviewError.Error()
+	}
+	troubled := len(parts) > 0 || t.reviewError != nil
+	if troubled || t.told {
+		m := telemetryMessage(report)
+		for _, to := range p.host.machine.Audience {
+			p.node.Send(to, m)
+		}
+	}
+	t.told = troubled
+}
