@@ -137,6 +137,7 @@ func TestALostVoteIsFoundThoughItsTransactionStillWaitsForAnother(t *testing.T) 
 type mute struct{ protocol.Machine }
 
 func (mute) Connected(protocol.Time, protocol.Peer, protocol.Identity) {}
+func (mute) Disconnected(protocol.Time, protocol.Peer)                 {}
 func (mute) Receive(protocol.Time, protocol.Peer, protocol.Message)    {}
 
 func TestNoKeyIsFreeUntilEveryGroupHasShownItsCommits(t *testing.T) {
@@ -497,7 +498,7 @@ func TestOlderCommitsThatArePassedOnPushOutNoLaterOne(t *testing.T) {
 				older.Add(other.ID, 0)
 			}
 			for i, a := range c.acceptors {
-				c.hand(c.acceptors[(i+1)%3], a, older.Records(part.Service)[0])
+				c.hand(c.acceptors[(i+1)%3], a, protocol.Entrust{Commits: older.Records(part.Service)})
 			}
 			c.run(time.Second)
 		}

@@ -36,6 +36,7 @@ type StoreMark struct {
 	Count      uint32
 	State      MarkState
 	Generation uint64 // in which the writer was accepted
+	GivenUp    Past   // the epochs from before an operator's word, in which the writer prepares nothing
 
 	// Filled in by the acceptor.
 	Judge   SeriesID // the writer who gave it its state, if that was another
@@ -75,8 +76,10 @@ type (
 		Version uint32
 		Own     StoreMark
 		Others  []StoreMark // with the states that it has found them to have
+		Former  SeriesID    // the mark under which it last served, if it has drawn another
 		Lacks   SeriesID    // if not 0, it has served, and its store lacks something that this writer wrote
 		Failing bool        // the store does not answer, so another replica would serve better
+		Doubted Epochs      // its mark covers no commit of these, since it lacks a part there whose outcome it awaits
 
 		// These differ for each acceptor. An earlier release leaves them 0.
 		Check  uint32 // rises whenever it wants [Commits]
@@ -100,7 +103,8 @@ type (
 		Position uint64 // in the acceptor's log, up to which the answer goes
 		Total    uint32 // of the parts in all the pieces
 		Parts    []Part
-		Shown    bool // those in this piece have been shown, and may never have had a vote
+		Shown    bool    // those in this piece have been shown, and may never have had a vote
+		Current  []Epoch // of the latest series, if an operator has ever given the services a word
 	}
 
 	// Cover asks a participant to raise its mark, so that the acceptor can drop its services' commits up to a position.
@@ -119,6 +123,29 @@ type (
 	// Shown answers a Show, once the part is listed on disk or its outcome is known.
 	Shown struct{ Part }
 
+	// Entrust is the next piece of what one acceptor gives another to keep.
+	Entrust struct {
+		Number   uint64 // within its session
+		Bindings []Binding
+		Marks    []StoreMark
+		Commits  []Request // as the log has them
+
+		// If there is a position, the sender has now given all of that service's commits up to there, and wants [Covered].
+		Service  string
+		Position uint64
+	}
+
+	// Entrusted says that a piece is on disk.
+	Entrusted struct{ Number uint64 }
+
+	// Covered says that these marks cover the commits which were entrusted, but for those of the doubted epochs.
+	Covered struct {
+		Service  string
+		Position uint64
+		Doubted  Epochs
+		Marks    []StoreMark
+	}
+
 	// Marks is a record of the log, and is how acceptors pass marks on.
 	Marks struct{ All []StoreMark }
 )
@@ -133,3 +160,7 @@ func (Cover) message()    {}
 func (Show) message()     {}
 func (Shown) message()    {}
 func (Marks) message()    {}
+
+func (Entrust) message()   {}
+func (Entrusted) message() {}
+func (Covered) message()   {}

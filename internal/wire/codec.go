@@ -102,8 +102,10 @@ func (c *codec) bytes(x *[]byte, limit int) {
 }
 
 // text is cut to what a reader accepts. It may quote a client, and may end up in the log.
-func (c *codec) text(x *string) {
-	if n := c.length(min(len(*x), protocol.MaxReasonBytes), protocol.MaxReasonBytes); c.reading {
+func (c *codec) text(x *string) { c.textWithin(x, protocol.MaxReasonBytes) }
+
+func (c *codec) textWithin(x *string, limit int) {
+	if n := c.length(min(len(*x), limit), limit); c.reading {
 		*x = string(c.take(n))
 	} else {
 		c.buf = append(c.buf, (*x)[:n]...)

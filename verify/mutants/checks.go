@@ -30,7 +30,7 @@ var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestALost(Commit|Vote)IsFound.*|TestNoKeyIsFree.*|TestNoVoteRests.*|TestAVoteIsNotRepeated.*|TestAWordCovers.*|TestAServiceThatReachesOnly.*|TestACommitThatOnlyAClosing.*|TestACloserPassesOn.*|TestOlderCommitsThat.*|TestOneWordSuits.*|TestACopyThatStarts.*|TestARestartAfterAReplacement.*|TestTheVoteOfAProcess.*|TestNoFloorPasses.*|TestATagShows.*|TestAStoreBelongs.*|TestAProcessFindsThat.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has|Asks).*|TestOwnBallot.*|TestDirectVotes.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
 	{"changes of size", []string{protocol}, false, goTest(protocol, "Test.*OfAnotherSize.*")},
-	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*")},
+	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*|TestAWordCovers.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*")},

@@ -38,7 +38,7 @@ var identityBugs = []bug{
 		{protocol, "b.Confirmed || b.Generation <= maxStep/2", "true"},
 	}},
 	{"copy-overtakes-a-failover", "A newcomer does not wait for a process that has failed over.", []edit{
-		{protocol, "live[other.former] = !other.suspect", ""},
+		{protocol, "live[other.post.Former] = !other.suspect", ""},
 	}},
 	{"restart-after-replacement", "One restart after a replacement counts as a blackout.", []edit{
 		{protocol, "s.closedUnrestarted.Has(e.Number) || ", ""},
@@ -73,16 +73,13 @@ var identityBugs = []bug{
 		{protocol, "a.binder.copyCommitsForward(keepFrom)", ""},
 	}},
 	{"last-commits-outlast-the-word", "The commits that an operator has given up are still required.", []edit{
-		{protocol, "bound && n.Generation > b.Generation {", "false {"},
-	}},
-	{"repeated-commit-required", "A commit that an operator has given up is required again once a later ballot repeats it.", []edit{
-		{protocol, "!e.HasAcceptedCommit(m.ID.Digest)", "true"},
+		{protocol, "!first && !givenUp.Has(part.ID.Epoch)", "!first"},
 	}},
 	{"recovered-commit-not-shown", "A commit that only a later ballot has saved is not required.", []edit{
 		{protocol, "!e.HasAcceptedCommit(m.ID.Digest)", "false"},
 	}},
-	{"overtaken-commit-dropped", "A commit is dropped once enough others have followed it, however soon.", []edit{
-		{protocol, "len(c.seconds) <= keptSeconds", "false"},
+	{"overtaken-commit-dropped", "A commit is dropped once no mark has covered it for some seconds.", []edit{
+		{protocol, "if !commits.IsOverdue() {", "if commits.IsOverdue() {\n bd.cover(service, bd.log.written, ``)"},
 	}},
 	{"votes-in-hand-not-shown", "A store need not have a part whose transaction still waits for another vote.", []edit{
 		{protocol, "bd.votesInHand(s.Services)", "bd.votesInHand(nil)"},
@@ -106,7 +103,10 @@ var identityBugs = []bug{
 		{protocol, "s.complete && len(s.doubts) == 0", "s.complete"},
 	}},
 	{"commits-not-inherited", "Neither a successor nor a new disk is given the commits that no mark covers.", []edit{
-		{protocol, "record.Tag >= bd.bindings[record.Service].Generation", "false"},
+		{protocol, "bd.inherit(record)", "_ = record"},
+	}},
+	{"retired-before-the-receipt", "A group retires before its successor has saved the record of the stores.", []edit{
+		{protocol, "|| !hasStores {", "|| !hasStores && false {"},
 	}},
 	{"floor-hides-a-loss", "A floor passes a commit that no mark covers.", []edit{
 		{protocol, "floors.Withhold(id.Epoch)", "_ = id"},
@@ -115,19 +115,25 @@ var identityBugs = []bug{
 		{protocol, "given[len(given)-quorum.WideSize(len(given))]", "given[len(given)+1-quorum.WideSize(len(given))]"},
 	}},
 	{"word-covers-a-later-loss", "An operator's word covers what a store loses afterwards.", []edit{
-		{protocol, "p.claim.word > 0 && !s.wordIsSpent &&", "p.claim.word > 0 &&"},
+		{protocol, " && view.IsUnserved()", ""},
+	}},
+	{"vote-in-an-epoch-given-up", "A part is prepared in an epoch whose losses are passed over.", []edit{
+		{protocol, ", p.refusesAsGivenUp(part, s):", ":"},
 	}},
 	{"floor-waits-for-a-cut-link", "A service that cannot reach one acceptor of an odd group raises no floor.", []edit{
 		{protocol, "given[len(given)-quorum.Majority(len(given))]", "given[0]"},
 	}},
-	{"closing-hides-a-commit", "A commit that one acceptor brings to a closing is listed by no other.", []edit{
-		{protocol, "any && oldest <= e.listedUpTo", "any && oldest == 0"},
+	{"closing-hides-a-commit", "A member reports a commit to a closer that has yet to list it.", []edit{
+		{protocol, "passOn(e, 1<<from) != 0:", "passOn(e, 1<<from) != 0 && false:"},
 	}},
-	{"closer-keeps-a-commit", "A closer does not pass on a commit that it was given.", []edit{
-		{protocol, "len(e.passedOn) > 0", "false"},
+	{"closer-keeps-a-commit", "A closer proposes a commit to members that have yet to list it.", []edit{
+		{protocol, "except |= cl.ledger", "_ = cl.ledger"},
 	}},
-	{"old-commits-push-out-new", "Commits that are passed on count as later than an acceptor's own.", []edit{
-		{protocol, "c.entries[n-1].position == c.Inherited", "false"},
+	{"covered-without-the-mark", "A member drops commits for a mark that only another has.", []edit{
+		{protocol, "delete(from.askedToCover, m.Service)", "delete(from.askedToCover, m.Service); m.Marks = nil"},
+	}},
+	{"doubt-covered", "A mark covers a part that the store is known to lack.", []edit{
+		{protocol, "s.doubted = doubted", "_ = doubted"},
 	}},
 	{"lost-part-votes-again", "A vote of prepared is repeated for a part that the store is known to have lost.", []edit{
 		{protocol, "} else if local.vote != nil && local.vote.Prepared {", "} else if false {"},

@@ -51,8 +51,7 @@ func (p *participant) Lacking(what coreparticipant.Lack, generation uint64) {
 	} else {
 		p.w.count(lackedAMark)
 	}
-	// A commit may be saved only after the operator has spoken.
-	p.turnAway(fmt.Sprintf("for lack of %+v", what), generation, s.wentBack && (p.word <= s.wentBackIn || lostPart && s.applied[what.Part] == 0))
+	p.turnAway(fmt.Sprintf("for lack of %+v", what), generation, s.wentBack && p.word <= s.wentBackIn)
 }
 
 func (s *store) has(part protocol.Part) bool {

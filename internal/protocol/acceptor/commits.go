@@ -22,7 +22,6 @@ const (
 // commitLists is that side of the binder.
 type commitLists struct {
 	commits map[string]*identity.Commits
-	words   map[string]*word // only in memory
 
 	led         [protocol.MaxMembers]protocol.Position // each member's incarnation, and the last commit that we took from it
 	unknownUpTo uint64                                 // the last that came from an earlier incarnation
@@ -37,51 +36,14 @@ func (bd *binder) commitsOf(service string) *identity.Commits {
 	return c
 }
 
-// noteAccepted takes a proposal that we are about to accept, now or from the log. One that we have accepted before is
-// no news, and an operator may have given it up since.
+// noteAccepted takes a proposal that we are about to accept, now or from the log. One that we have accepted before is no news.
 func (bd *binder) noteAccepted(e *epoch, m protocol.Phase2a) {
 	if m.Votes.Outcome() == protocol.Committed && (m.Ballot.IsZero() || !e.HasAcceptedCommit(m.ID.Digest)) {
 		e.listedUpTo = bd.log.written
 		for _, name := range m.Votes.Services {
-			if m.Ballot.IsZero() || !bd.isGivenUp(name, m.ID.Epoch) {
-				bd.commitsOf(name).Add(m.ID, bd.log.written)
-			}
+			bd.commitsOf(name).Add(m.ID, bd.log.written)
 		}
 	}
-}
-
-// A word is an operator's, which gives up a service's earlier transactions. If we missed one's commit, a recovery may bring it
-// to us long afterwards, and the store must not need a second word for that.
-type word struct {
-	heardAt protocol.Time
-	earlier retention.Floors // the epochs that had begun by then
-}
-
-// wordLag allows for our having just connected, and heard of the word before the series.
-const wordLag = 4 * gossipInterval
-
-func (bd *binder) giveUp(service string) {
-	if bd.words == nil {
-		bd.words = map[string]*word{}
-	}
-	bd.cover(service, bd.log.written)
-	bd.words[service] = &word{heardAt: bd.now}
-	bd.dateWords()
-}
-
-func (bd *binder) dateWords() {
-	for _, w := range bd.words {
-		if bd.now <= w.heardAt+wordLag {
-			for _, s := range bd.underWay.ledger.live {
-				w.earlier.Raise(protocol.Epoch{Series: s.ID, Number: s.Current + 1})
-			}
-		}
-	}
-}
-
-func (bd *binder) isGivenUp(service string, e protocol.Epoch) bool {
-	w := bd.words[service]
-	return w != nil && e.Number < w.earlier.Of(e.Series)
 }
 
 // noteLeader follows the acceptance of a member's proposal.
@@ -107,16 +69,11 @@ func (bd *binder) writeCommits(record protocol.Request) {
 	bd.applyCommits(record)
 }
 
-// cover comes after the record of the mark or the generation that allows it, so no crash leaves us with neither.
-func (bd *binder) cover(service string, position uint64) {
+// cover comes after the record of the mark that allows it, so no crash leaves us with neither.
+func (bd *binder) cover(service string, position uint64, doubted protocol.Epochs) {
 	if oldest, any := bd.commitsOf(service).Oldest(); any && oldest <= position {
-		bd.writeCommits(identity.CoverRecord(service, position))
-	}
-}
-
-func (bd *binder) boundCommits() {
-	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
-		bd.cover(name, bd.commits[name].Excess())
+		bd.writeCommits(identity.CoverRecord(service, position, doubted))
+		bd.answerCovered(service, position, doubted)
 	}
 }
 
@@ -148,6 +105,9 @@ func (bd *binder) listCommits(s *session) {
 	total := len(parts) + len(shown)
 	s.account.marks.Spend(bd.now, markRate, moveCost+listedPartCost*total)
 	m := protocol.Commits{Check: s.listed, Board: s.board.Version, By: bd.disk.Incarnation(), Position: bd.log.written, Total: uint32(total)}
+	if s.claim.Generation > 0 && s.post.Covers == 0 {
+		m.Current = bd.currentEpochs()
+	}
 	if total == 0 {
 		bd.answer(s, m)
 	}
@@ -158,6 +118,15 @@ func (bd *binder) listCommits(s *session) {
 	for m.Parts = range slices.Chunk(shown, partsPerMessage) {
 		bd.answer(s, m)
 	}
+}
+
+// currentEpochs is where ids are minted, or were last, with the youngest series first.
+func (bd *binder) currentEpochs() (current []protocol.Epoch) {
+	live := bd.underWay.ledger.live
+	for _, s := range slices.Backward(live[max(0, len(live)-protocol.MaxGivenUp):]) {
+		current = append(current, protocol.Epoch{Series: s.ID, Number: s.Current})
+	}
+	return current
 }
 
 // votesInHand returns the parts of some services whose votes of prepared we have counted, in transactions that are undecided.
@@ -185,7 +154,7 @@ func (bd *binder) remind(s *session, floors retention.Floors) {
 		}
 		if bd.peers.services[name].route(bd.now, protocol.ID{}) == s && s.taken > 0 {
 			if s.post.Check == 0 { // an earlier release, whose marks rise unasked
-				bd.cover(name, bd.log.written)
+				bd.cover(name, bd.log.written, "")
 				continue
 			}
 			asked = true
@@ -205,74 +174,4 @@ func (bd *binder) remind(s *session, floors retention.Floors) {
 		}
 	}
 	bd.net.Send(s.peer, m)
-}
-
-// bequeath gives the whole record to a member of our successor, or to one of our own with a new disk. Counts are not passed on
-// otherwise, and commits only by [binder.passOn].
-func (bd *binder) bequeath(to *session) {
-	if to.bequeathed {
-		return
-	}
-	to.bequeathed = true
-	bd.tellMarks(to, bd.allMarks())
-	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
-		bd.tellCommits(to, name, bd.commits[name])
-	}
-}
-
-func (bd *binder) tellCommits(to *session, service string, commits *identity.Commits) {
-	for _, record := range commits.Records(service) {
-		record.Tag = bd.bindings[service].Generation // which has no other place in the message
-		bd.net.Send(to.peer, record)
-	}
-}
-
-// passOn gives the other members the commits of a closing epoch that no mark covers. The closing can choose a commit that
-// we alone have accepted, and its list does not say whose that is. A service that cannot reach us must still be shown it,
-// and be given no floor above it. A service that is at work and in reach has none, since its marks have long covered them.
-func (bd *binder) passOn(e *epoch) {
-	var names []string
-	for name, commits := range bd.commits {
-		if oldest, any := commits.Oldest(); any && oldest <= e.listedUpTo {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		if _, bound := bd.bindings[name]; !bound {
-			continue
-		}
-		commits := bd.commits[name].Select(e.listedUpTo, func(id protocol.ID) bool { return id.Epoch == e.name })
-		for _, m := range bd.peers.members {
-			if m.session != nil {
-				bd.tellCommits(m.session, name, commits)
-			}
-		}
-	}
-}
-
-func (bd *binder) inherit(record protocol.Request) {
-	if record.Tag >= bd.bindings[record.Service].Generation {
-		isNews := func(id protocol.ID) bool { return bd.notePassedOn(protocol.Part{ID: id, Service: record.Service}) }
-		for _, news := range identity.CommitsIn(record).Select(0, isNews).Records(record.Service) {
-			bd.writeCommits(news)
-			bd.commitsOf(record.Service).Inherited = bd.log.written
-		}
-	}
-}
-
-// notePassedOn reports whether a commit is news, as far as an open epoch shows. Otherwise each round of a closing would
-// multiply the lists.
-func (bd *binder) notePassedOn(part protocol.Part) bool {
-	e := bd.underWay.ledger.epoch(part.ID.Epoch)
-	switch {
-	case e == nil:
-		return true
-	case e.HasAcceptedCommit(part.ID.Digest) || e.passedOn[part]:
-		return false
-	case e.passedOn == nil:
-		e.passedOn = map[protocol.Part]bool{}
-	}
-	e.passedOn[part] = true
-	return true
 }

@@ -114,6 +114,9 @@ func (gs *groups) welcome(s *session) (outsider bool) {
 	if outsider {
 		gs.outsiders = append(gs.outsiders, s)
 	}
+	if s.Group < gs.cfg.Group { // which may have a record to hand over
+		gs.net.Send(s.peer, protocol.Hello{Modern: true})
+	}
 	return outsider
 }
 
@@ -140,8 +143,14 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 		a.groups.outsiders[i].findings.saved = m.UpTo
 	case protocol.Marks:
 		a.binder.onPassedMarks(m)
-	case protocol.Request:
-		a.binder.inherit(m)
+	case protocol.Hello:
+		a.groups.outsiders[i].modern = m.Modern
+	case protocol.Entrust:
+		if a.stage < protocol.Retiring { // as for findings
+			a.binder.onEntrust(a.groups.outsiders[i], m)
+		}
+	case protocol.Entrusted:
+		a.binder.onEntrusted(a.groups.outsiders[i], m)
 	case protocol.HandoverOffer:
 		a.handover.onHandoverOffer(from, m)
 	case protocol.Fetch:

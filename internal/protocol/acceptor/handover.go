@@ -52,7 +52,7 @@ func (ho *handover) handOver() {
 		// Only once the retirement is on disk, so that no restart can make us tell a presumed abort again.
 		ho.log.onceSynced(func() { ho.findings.save(protocol.Finding{Kind: protocol.MemberRetired, By: self}) })
 	}
-	ho.handOverStores()
+	hasStores := ho.handOverStores()
 	if ho.stage != protocol.Retiring || ho.now < ho.offerDue {
 		return
 	}
@@ -72,7 +72,7 @@ func (ho *handover) handOver() {
 			}
 		}
 	}
-	if pending > 0 || !hasFindings {
+	if pending > 0 || !hasFindings || !hasStores {
 		ho.done = 0 // what was said before we learned of these may not cover them
 		return
 	}
@@ -82,16 +82,25 @@ func (ho *handover) handOver() {
 	}
 }
 
-// handOverStores passes on the stores' records once we can accept nothing more. It too goes on after we have retired, in each new session.
-func (ho *handover) handOverStores() {
+// handOverStores passes on the stores' records once we can accept nothing more, and reports whether each of the successor's
+// members has saved them. It too goes on after we have retired, in each new session.
+func (ho *handover) handOverStores() bool {
 	if ho.stage < protocol.Retiring || slices.ContainsFunc(ho.ledger.live, func(s *series) bool { return len(s.closable()) > 0 }) {
-		return
+		return false
 	}
+	return len(ho.ledger.binder.bindings) == 0 || ho.savedBySuccessor(ho.ledger.binder.bequeath)
+}
+
+// savedBySuccessor calls give for each of the successor's members in reach, and reports whether all have saved what that gives.
+func (ho *handover) savedBySuccessor(give func(*session) (saved bool)) bool {
+	var saved protocol.Members
+	successor := ho.layout.Successor(ho.cfg.Group, protocol.Retiring)
 	for _, to := range ho.groups.outsiders {
-		if to.Group == ho.layout.Successor(ho.cfg.Group, protocol.Retiring) {
-			ho.ledger.binder.bequeath(to)
+		if to.Group == successor && give(to) {
+			saved.Add(to.Member)
 		}
 	}
+	return saved.Count() >= ho.sizeOf(successor)
 }
 
 // handOverFindings reports whether each of the successor's members has saved all of ours. It goes on after we
@@ -100,17 +109,10 @@ func (ho *handover) handOverFindings() bool {
 	if ho.stage < protocol.Retiring || len(ho.findings.After(0)) == 0 {
 		return true
 	}
-	var saved protocol.Members
-	successor := ho.layout.Successor(ho.cfg.Group, protocol.Retiring)
-	for _, to := range ho.groups.outsiders {
-		if to.Group != successor {
-			continue
-		}
-		if ho.findings.feed(to); to.findings.saved == ho.findings.Latest() {
-			saved.Add(to.Member)
-		}
-	}
-	return saved.Count() >= ho.sizeOf(successor)
+	return ho.savedBySuccessor(func(to *session) bool {
+		ho.findings.feed(to)
+		return to.findings.saved == ho.findings.Latest()
+	})
 }
 
 // unacknowledged counts the lists of a series that the successor has yet to save. It is 0 only once each

@@ -16,7 +16,7 @@ type Commits struct {
 	Inherited uint64 // the position of the last that came on another acceptor's word, so that its proposer is not known
 
 	entries []commit
-	seconds []uint64 // the position at the end of each of the last few in which there were commits
+	seconds []uint64 // the position at the end of each in which there were commits, until a mark passes it
 }
 
 type commit struct {
@@ -26,9 +26,9 @@ type commit struct {
 	logged   uint64 // the index of the latest record that has it
 }
 
-// An acceptor that is cut off from a service hears of no marks, and goes on accepting what the others propose. So it drops
-// a commit that keptCommits others have followed, in keptSeconds different seconds. A store that lacks it lacks later ones too.
-const keptCommits, keptSeconds = 1 << 12, 8
+// A mark covers a commit within about two seconds. A list that has grown in overdueSeconds without one is overdue, and after
+// fullSeconds it is full, unless it is still short.
+const overdueSeconds, fullSeconds, shortList = 4, 30, 1 << 12
 
 // keptRoom is how many entries a quiet service keeps room for, since its list empties every second.
 const keptRoom = 256
@@ -62,38 +62,42 @@ func (c *Commits) Oldest() (position uint64, ok bool) {
 	return c.entries[0].position, true
 }
 
-// Cover drops those up to a position.
-func (c *Commits) Cover(position uint64) {
-	if c.entries = slices.DeleteFunc(c.entries, func(e commit) bool { return e.position <= position }); len(c.entries) == 0 {
-		if c.seconds = nil; cap(c.entries) > keptRoom {
-			c.entries = nil
-		}
+// Latest returns the position of the last, or 0.
+func (c *Commits) Latest() uint64 {
+	if len(c.entries) == 0 {
+		return 0
+	}
+	return c.entries[len(c.entries)-1].position
+}
+
+// Cover drops those up to a position, but for some epochs'.
+func (c *Commits) Cover(position uint64, except protocol.Epochs) {
+	c.seconds = slices.DeleteFunc(c.seconds, func(end uint64) bool { return end <= position })
+	c.entries = slices.DeleteFunc(c.entries, func(e commit) bool { return e.position <= position && (except == "" || !except.Has(e.id.Epoch)) })
+	if len(c.entries) == 0 && cap(c.entries) > keptRoom {
+		c.entries = nil
 	}
 }
 
-// Excess is called once a second. It returns the position up to which they must be dropped, or 0.
-func (c *Commits) Excess() uint64 {
-	n := len(c.entries)
-	if n <= keptCommits || slices.Contains(c.seconds, c.entries[n-1].position) {
-		return 0
+// Age is called once a second.
+func (c *Commits) Age() {
+	if latest := c.Latest(); latest > 0 && !slices.Contains(c.seconds, latest) {
+		c.seconds = append(c.seconds[len(c.seconds)/fullSeconds:], latest)
 	}
-	if c.entries[n-1].position == c.Inherited { // which may be older than any of ours, and so stands for none
-		return 0
-	}
-	if c.seconds = append(c.seconds, c.entries[n-1].position); len(c.seconds) <= keptSeconds {
-		return 0
-	}
-	old := c.seconds[0]
-	c.seconds = slices.Delete(c.seconds, 0, 1)
-	return min(old, c.entries[n-keptCommits].position-1)
 }
 
-// In the log, and between groups, a change of a service's commits is a [protocol.Request]. Its body has ids to add, and its
-// tag a position that is covered. An earlier release passes over that, so the log's format stays as it was.
+// IsOverdue reports whether the list grows, and no mark covers it.
+func (c *Commits) IsOverdue() bool { return len(c.seconds) >= overdueSeconds }
+
+// IsFull reports whether the service must be given no more work until one does.
+func (c *Commits) IsFull() bool { return len(c.seconds) >= fullSeconds && len(c.entries) > shortList }
+
+// In the log, and between groups, a change of a service's commits is a [protocol.Request]. Its body has ids to add, its
+// tag a position that is covered, and its client the exceptions. An earlier release passes over that, so the log's format stays as it was.
 
 // CoverRecord is the record of a [Commits.Cover].
-func CoverRecord(service string, position uint64) protocol.Request {
-	return protocol.Request{Service: service, Tag: position}
+func CoverRecord(service string, position uint64, except protocol.Epochs) protocol.Request {
+	return protocol.Request{Service: service, Tag: position, Client: string(except)}
 }
 
 // ShownRecord adds a part that the service has shown.
@@ -118,7 +122,9 @@ func (c *Commits) Parts(service string, voted, shown []protocol.Part) (_, _ []pr
 
 // Apply takes a record that has the given index.
 func (c *Commits) Apply(record protocol.Request, index uint64) {
-	c.Cover(record.Tag)
+	if record.Tag > 0 {
+		c.Cover(record.Tag, protocol.Epochs(record.Client))
+	}
 	for rest := record.Body; len(rest) >= protocol.IDBytes; rest = rest[protocol.IDBytes:] {
 		c.Add(protocol.IDFromBytes([protocol.IDBytes]byte(rest)), index)
 		c.entries[len(c.entries)-1].shown = record.Client == shownBy
@@ -183,5 +189,5 @@ func (c *Commits) CopyForward(service string, keepFrom uint64, write func(protoc
 			e.logged = indexes[0]
 		}
 	}
-	write(CoverRecord(service, keepFrom-1)) // or a replay before the trim would find each twice
+	write(CoverRecord(service, keepFrom-1, "")) // or a replay before the trim would find each twice
 }

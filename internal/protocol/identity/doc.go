@@ -11,7 +11,7 @@
 //
 //	the store's number   a [protocol.Binding], which tells it from a store that began empty
 //	its marks            each process raises one as it works, which tells the store from any older state of it
-//	its latest commits   [Commits], each of which is kept until a mark covers it
+//	its latest commits   [Commits], each of which is kept until a mark covers it, whatever else happens
 //
 // and the store has its cluster's name in return, as each of its parts does; see [ClusterTag].
 //

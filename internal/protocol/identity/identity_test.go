@@ -26,7 +26,7 @@ func TestAnAcceptorKeepsEveryCommitThatNoMarkCovers(t *testing.T) {
 			want = append(want, numbered(n).ID)
 		}
 	}
-	commits.Cover(covered)
+	commits.Cover(covered, "")
 	index := uint64(all)
 	for range 2 { // the second checkpoint has nothing to write
 		commits.CopyForward("yard", uint64(all)+1, func(record protocol.Request) uint64 {
@@ -44,16 +44,24 @@ func TestAnAcceptorKeepsEveryCommitThatNoMarkCovers(t *testing.T) {
 	}
 }
 
-func TestCommitsAreBoundedThoughNoMarkIsHeardOf(t *testing.T) {
-	var commits Commits
-	const rate, busy = 5000, 30
-	for second := range 2 * busy {
-		for n := 0; second < busy && n < rate; n++ {
-			commits.Add(protocol.ID{}, uint64(second*rate+n+1))
+func TestAListThatNoMarkCoversIsFullOnlyOnceItIsBothOldAndLong(t *testing.T) {
+	for rate, fills := range map[int]bool{5000: true, 10: false} {
+		var commits Commits
+		for second := 1; second <= 2*fullSeconds; second++ {
+			for range rate {
+				commits.Add(protocol.ID{}, commits.Latest()+1)
+			}
+			commits.Age()
+			commits.Age() // a second without commits does not count
+			if len(commits.entries) != second*rate || commits.IsOverdue() != (second >= overdueSeconds) || commits.IsFull() != (fills && second >= fullSeconds) {
+				t.Fatalf("after %d seconds it has %d commits; overdue: %t, full: %t", second, len(commits.entries), commits.IsOverdue(), commits.IsFull())
+			}
 		}
-		commits.Cover(commits.Excess())
-		if want := min(second+1, keptSeconds) * rate; len(commits.entries) != want {
-			t.Fatalf("after %d seconds it has %d commits, and should have %d", second+1, len(commits.entries), want)
+		if commits.Cover(1, ""); commits.IsFull() != fills {
+			t.Error("to cover one commit has made room")
+		}
+		if commits.Cover(commits.Latest()-1, ""); commits.IsOverdue() || commits.IsFull() {
+			t.Error("a mark has not made room")
 		}
 	}
 }

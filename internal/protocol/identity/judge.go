@@ -43,6 +43,21 @@ func (v View) Generation() uint64 { return v.generation }
 
 func (v View) current(w *Peer) bool { return w.Generation >= v.generation }
 
+func (v View) mayHaveServed(w *Peer) bool { return v.current(w) && w.State >= protocol.Serving }
+
+// IsUnserved reports whether no other process has served in this generation.
+func (v View) IsUnserved() bool { return !slices.ContainsFunc(v.Others, v.mayHaveServed) }
+
+// GivenUp returns the epochs in which no other process of this generation has prepared anything.
+func (v View) GivenUp() (past protocol.Past) {
+	for _, w := range v.Others {
+		if v.mayHaveServed(w) {
+			past = past.Intersection(w.GivenUp)
+		}
+	}
+	return past
+}
+
 // Requires reports whether the store must have a mark. That of a writer which has been superseded counts too, since its
 // successor's may be the older of the two.
 func (v View) Requires(w *Peer) bool {
@@ -72,11 +87,12 @@ const (
 
 // FirstLook is for a process that is asking. Until it has waited, it gives any that is live the time for a verdict.
 func FirstLook(v View, waited bool) Step {
-	var vouched, overruled, others bool
+	var vouched, overruled, lapsed, others bool
 	for _, w := range v.Others {
 		serves := w.State == protocol.Serving && v.current(w)
 		if w.Writer == v.Own.Judge {
 			vouched, overruled = serves && v.Own.State == protocol.Vouched, !v.current(w)
+			lapsed = v.Own.State == protocol.Vouched && w.State > protocol.Serving
 		}
 		// Of those who start together, few should try to take over.
 		others = others || w.Live && (serves || w.State == protocol.Asking && w.Writer < v.Own.Writer && !w.Lacked)
@@ -86,6 +102,8 @@ func FirstLook(v View, waited bool) Step {
 		return Stop
 	case vouched:
 		return Join
+	case lapsed: // such a mark can get no other verdict, and makes everybody who takes over ask again
+		return AskAgain
 	case others && !waited:
 		return Wait
 	}

@@ -20,7 +20,6 @@ func (p *Participant) CountsFailovers() { p.sharing.counted = true }
 func (p *Participant) FailedOver() {
 	if s := p.sharing; s != nil {
 		s.rechecking, s.renewing, s.changed = true, true, true
-		s.wordIsSpent = true
 		// What the old server has said, and we have yet to send, waits for the check.
 		p.failedOverAt = p.Now + 1
 		p.unsynced.prepared = append(p.unsynced.prepared, p.syncing.prepared...)
@@ -88,6 +87,6 @@ func (p *Participant) noteReturn() {
 		clear(s.seen)
 		s.checkAfresh()
 		p.checkPartsInHand()
-		s.returned, s.changed, s.wordIsSpent = true, true, true
+		s.returned, s.changed = true, true
 	}
 }

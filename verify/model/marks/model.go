@@ -147,6 +147,8 @@ func (r Rules) next(s state) (all []state) {
 			v := s.view(i, false)
 			if next := identity.FirstLook(v, true); v.Lacks() != 0 || lacksCommit || next == identity.Stop {
 				step(stopped, nil)
+			} else if next == identity.AskAgain {
+				step(gaveWay, nil)
 			} else {
 				step(looked, func(_ *state, p *process) {
 					p.take(v)

@@ -38,3 +38,14 @@ func TestNoMajorityGivesAFloorAboveACommitThatAClosingChose(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordCoversNoLaterVote(t *testing.T) {
+	if err := (Word{}).Check(); err != nil {
+		t.Error(err)
+	}
+	for _, weakened := range []Word{{OwnMarkOnly: true}, {VoteAnyway: true}} {
+		if weakened.Check() == nil {
+			t.Errorf("the model finds nothing wrong with %+v", weakened)
+		}
+	}
+}

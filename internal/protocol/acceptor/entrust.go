@@ -1,0 +1,233 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package acceptor
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
+)
+
+// Only a mark takes a commit off our list. Where the service may not be able to ask us, we entrust the commit to other
+// acceptors, and nothing that rests on that happens before their receipt:
+//
+//	a closing       waits, since it can choose a commit that we alone have, and its list does not say whose that is
+//	a retirement    waits, since our machines are then switched off
+//	a cut-off list  grows, until another member has seen a mark cover it
+
+// pieceBytes is about the size of a piece. A session has one in flight.
+const pieceBytes = 256 << 10
+
+// A trustee is another acceptor's session, as far as this file goes.
+type trustee struct {
+	modern bool // see [protocol.Hello]. An earlier release keeps no lists
+
+	pieces      []protocol.Entrust // that it has yet to save
+	piecesSaved uint64
+	bequeathed  bool
+
+	askedToCover map[string]bool // by us
+	asksToCover  map[string]coverRequest
+}
+
+// A coverRequest is answered once a mark covers our position.
+type coverRequest struct{ theirs, ours uint64 }
+
+// An entrusted is how much of one epoch a member has been sent.
+type entrusted struct {
+	to              *session
+	position, piece uint64
+}
+
+func (bd *binder) entrust(to *session, piece protocol.Entrust) {
+	piece.Number = to.piecesSaved + uint64(len(to.pieces)) + 1
+	if to.pieces = append(to.pieces, piece); len(to.pieces) == 1 {
+		bd.net.Send(to.peer, piece)
+	}
+}
+
+// entrustRecords ends with the given piece.
+func (bd *binder) entrustRecords(to *session, records []protocol.Request, last protocol.Entrust) {
+	size := 0
+	for _, record := range records {
+		if size += len(record.Service) + len(record.Body); size > pieceBytes {
+			bd.entrust(to, protocol.Entrust{Commits: last.Commits})
+			last.Commits, size = nil, len(record.Body)
+		}
+		last.Commits = append(last.Commits, record)
+	}
+	bd.entrust(to, last)
+}
+
+func (bd *binder) onEntrust(from *session, m protocol.Entrust) {
+	bd.onPassedBindings(protocol.Bindings{All: m.Bindings})
+	bd.onPassedMarks(protocol.Marks{All: m.Marks})
+	for _, record := range m.Commits {
+		bd.inherit(record)
+	}
+	if m.Position > 0 {
+		if from.asksToCover == nil {
+			from.asksToCover = map[string]coverRequest{}
+		}
+		from.asksToCover[m.Service] = coverRequest{m.Position, bd.commitsOf(m.Service).Latest()}
+		bd.answerCovered(m.Service, 0, "")
+	}
+	bd.log.onceSynced(func() { bd.net.Send(from.peer, protocol.Entrusted{Number: m.Number}) })
+}
+
+func (bd *binder) onEntrusted(from *session, m protocol.Entrusted) {
+	if len(from.pieces) == 0 || m.Number != from.pieces[0].Number {
+		return
+	}
+	if from.pieces, from.piecesSaved = slices.Delete(from.pieces, 0, 1), m.Number; len(from.pieces) > 0 {
+		bd.net.Send(from.peer, from.pieces[0])
+	}
+}
+
+func (bd *binder) inherit(record protocol.Request) {
+	isNews := func(id protocol.ID) bool { return bd.notePassedOn(protocol.Part{ID: id, Service: record.Service}) }
+	for _, news := range identity.CommitsIn(record).Select(0, isNews).Records(record.Service) {
+		bd.writeCommits(news)
+		bd.commitsOf(record.Service).Inherited = bd.log.written
+	}
+}
+
+// notePassedOn reports whether a commit is news, as far as an open epoch shows. Otherwise each round of a closing would
+// multiply the lists.
+func (bd *binder) notePassedOn(part protocol.Part) bool {
+	e := bd.underWay.ledger.epoch(part.ID.Epoch)
+	switch {
+	case e == nil:
+		return true
+	case e.HasAcceptedCommit(part.ID.Digest) || e.passedOn[part]:
+		return false
+	case e.passedOn == nil:
+		e.passedOn = map[protocol.Part]bool{}
+	}
+	e.passedOn[part] = true
+	return true
+}
+
+// bequeath gives the whole record to a member of our successor, or to one of our own with a new disk, and reports whether
+// that has saved it.
+func (bd *binder) bequeath(to *session) (saved bool) {
+	if !to.bequeathed && to.modern {
+		to.bequeathed = true
+		for some := range slices.Chunk(passable(bd.all()), bindingsPerMessage) {
+			bd.entrust(to, protocol.Entrust{Bindings: some})
+		}
+		for some := range slices.Chunk(bd.allMarks(), bindingsPerMessage) {
+			bd.entrust(to, protocol.Entrust{Marks: some})
+		}
+		if records := bd.records(bd.log.written, anyID); len(records) > 0 {
+			bd.entrustRecords(to, records, protocol.Entrust{})
+		}
+	}
+	return to.bequeathed && len(to.pieces) == 0
+}
+
+func anyID(protocol.ID) bool { return true }
+
+// records returns every store's commits up to a position, of those that are wanted.
+func (bd *binder) records(position uint64, wanted func(protocol.ID) bool) (records []protocol.Request) {
+	var names []string
+	for name, commits := range bd.commits {
+		if oldest, any := commits.Oldest(); any && oldest <= position {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if _, bound := bd.bindings[name]; bound {
+			records = append(records, bd.commits[name].Select(position, wanted).Records(name)...)
+		}
+	}
+	return records
+}
+
+// passOn gives some members the commits of an epoch that no mark covers, and returns those that have yet to save them.
+// They may be sent neither our report nor our list. A service that is at work has none, since its marks have long covered them.
+func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Members) {
+	records := bd.records(e.listedUpTo, func(id protocol.ID) bool { return id.Epoch == e.name })
+	if len(records) == 0 {
+		return 0
+	}
+	if e.entrusted == nil {
+		e.entrusted = make([]entrusted, bd.cfg.Size)
+	}
+	for i := range protocol.Member(bd.cfg.Size) {
+		m, sent := &bd.peers.members[i], &e.entrusted[i]
+		if m.session == nil || !to.Has(i) {
+			continue
+		}
+		if m.session.modern && (sent.to != m.session || sent.position < e.listedUpTo) {
+			bd.entrustRecords(m.session, records, protocol.Entrust{})
+			*sent = entrusted{m.session, e.listedUpTo, m.session.piecesSaved + uint64(len(m.session.pieces))}
+		}
+		if !m.introduced || m.session.modern && m.session.piecesSaved < sent.piece {
+			awaited.Add(i)
+		}
+	}
+	return awaited
+}
+
+// reviewLists runs once a second. A list is bounded by refusing the service more work, and never by forgetting.
+func (bd *binder) reviewLists() {
+	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
+		if _, bound := bd.bindings[name]; bound {
+			bd.commits[name].Age()
+			bd.askToCover(name)
+			if svc := bd.peers.services[name]; svc != nil {
+				svc.uncovered = bd.commits[name].IsFull()
+			}
+		}
+	}
+}
+
+// askToCover is for a list that grows, and that no mark covers, as when the service reaches only the other members.
+func (bd *binder) askToCover(service string) {
+	commits := bd.commitsOf(service)
+	if !commits.IsOverdue() {
+		return
+	}
+	for i := range bd.peers.members {
+		if to := bd.peers.members[i].session; to != nil && to.modern && !to.askedToCover[service] {
+			if to.askedToCover == nil {
+				to.askedToCover = map[string]bool{}
+			}
+			to.askedToCover[service] = true
+			bd.entrustRecords(to, commits.Records(service), protocol.Entrust{Service: service, Position: bd.log.written})
+		}
+	}
+}
+
+// answerCovered tells the members whose commits a mark has covered, together with ours up to a position.
+func (bd *binder) answerCovered(service string, position uint64, doubted protocol.Epochs) {
+	for i := range bd.peers.members {
+		if to := bd.peers.members[i].session; to != nil {
+			if request, asks := to.asksToCover[service]; asks && request.ours <= position {
+				delete(to.asksToCover, service)
+				bd.net.Send(to.peer, protocol.Covered{Service: service, Position: request.theirs, Doubted: doubted, Marks: slices.Clone(bd.boards[service])})
+			}
+		}
+	}
+}
+
+func (bd *binder) onCovered(from *session, m protocol.Covered) {
+	delete(from.askedToCover, m.Service)
+	bd.onPassedMarks(protocol.Marks{All: m.Marks})
+	bd.cover(m.Service, m.Position, m.Doubted)
+}
+
+// passLastCount follows the end of a session. Its last mark may have covered a commit here, and have reached nobody else.
+func (bd *binder) passLastCount(s *session) {
+	var marks []protocol.StoreMark
+	for _, name := range s.Services {
+		if m, found := bd.mark(name, s.post.Own.Writer); found && m.State >= protocol.Serving && s.post.Covers > 0 {
+			marks = append(marks, m)
+		}
+	}
+	bd.eachAcceptor(func(to *session) { bd.tellMarks(to, marks) })
+}
