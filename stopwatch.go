@@ -17,6 +17,7 @@ type stopwatch struct {
 	conn         *sdk.Client
 	began, lapAt time.Duration
 	try          protocol.Try
+	begun        bool
 	unanswered   string // see [callTimes]
 }
 
@@ -27,10 +28,11 @@ func (c *Client) newStopwatch(key string) stopwatch {
 
 // beginTry starts a try after so many others.
 func (w *stopwatch) beginTry(retries uint8) {
-	if retries > 0 {
+	if w.begun { // a try that a shard has redirected is made again under the same number
 		w.try, w.lapAt, w.unanswered = protocol.Try{Key: w.try.Key, Retries: retries}, w.began, ""
 		w.lap(protocol.EarlierTries)
 	}
+	w.begun = true
 }
 
 // lap gives a stage the time since the last.
