@@ -33,20 +33,16 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 	avoid, watch := sdk.NoGroup, c.newStopwatch("")
 	for try := uint8(0); ; try++ {
 		watch.beginTry(try)
-		turn, ok := c.conn.Turns.Take(ctx, own, try)
-		if watch.lap(protocol.Queued); !ok {
-			watch.endTry(ID{}, noTurn())
-			return ID{}, noTurn()
+		began := time.Now()
+		t, took, err := c.commitOnce(ctx, own, try, avoid, &watch)
+		for c.outwaitPause(ctx, began, own, err) {
+			began = time.Now()
+			t, took, err = c.commitOnce(ctx, own, try, avoid, &watch)
 		}
-		t, err := c.begin(ctx, protocol.Submit{Ops: own, Retries: try}, false, avoid)
-		if err != nil {
-			c.conn.Turns.End(turn, sdk.Ending{})
+		if t == nil {
 			watch.endTry(ID{}, err)
 			return ID{}, err
 		}
-		began := time.Now()
-		err = c.Submit(ctx, t)
-		c.conn.Turns.End(turn, endingOf(err))
 		if err != nil || try > 0 || watch.try.Stages[protocol.Queued] >= noticeableWait { // or else its coordinator has seen all of it
 			watch.lap(protocol.Deciding)
 			watch.endTry(t.ID(), err)
@@ -61,9 +57,30 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 		select {
 		case <-ctx.Done():
 			return t.ID(), err
-		case <-time.After(sdk.BackOff(time.Since(began), try)):
+		case <-time.After(sdk.BackOff(took, try)):
 		}
 	}
+}
+
+// commitOnce makes one try. It returns the transaction, and how long that took, if it got as far as submitting one.
+func (c *Client) commitOnce(ctx context.Context, ops []protocol.Op, try uint8, avoid protocol.GroupID, watch *stopwatch) (*Transaction, time.Duration, error) {
+	if err := c.refuseIfPaused(ops); err != nil {
+		return nil, 0, err
+	}
+	turn, ok := c.conn.Turns.Take(ctx, ops, try)
+	if watch.lap(protocol.Queued); !ok {
+		return nil, 0, noTurn()
+	}
+	t, err := c.begin(ctx, protocol.Submit{Ops: ops, Retries: try}, false, avoid)
+	if err != nil {
+		c.conn.Turns.End(turn, sdk.Ending{})
+		return nil, 0, err
+	}
+	t.isTry = true
+	began := time.Now()
+	err = c.Submit(ctx, t)
+	c.conn.Turns.End(turn, endingOf(err))
+	return t, time.Since(began), err
 }
 
 // noTurn is the error of a try for which the client has no room.

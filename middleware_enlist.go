@@ -39,6 +39,9 @@ func (s *Service) Enlist(ctx context.Context) (context.Context, *Call, error) {
 		return nil, nil, errScopeEnded
 	}
 	e.once.Do(func() {
+		if e.err = scope.checkPause(s.host.Services[0]); e.err != nil {
+			return
+		}
 		e.done = scope.openCall(false) // it lasts as long as its caller, so its time is the caller's own
 		// The call outlasts the statement that happens to be the first.
 		if _, e.call, e.err = s.Join(context.WithoutCancel(ctx), s.host.Services[0], scope.Info(), 0); e.err != nil {

@@ -32,6 +32,7 @@ type Op struct {
 type Transaction struct {
 	submit protocol.Submit
 	waits  *sdk.WaitStats // of the acceptor that it was begun at; nil if it was unmarshalled
+	isTry  bool           // of Commit, Run or Exec, which wait for a pause themselves
 
 	// "Refused" promises that nothing will come of a transaction, which is certain only while a
 	// single call has ever had it. So it moves only from fresh to held, and from there to refused

@@ -75,6 +75,7 @@ func TestEveryMachineIsExchangedWhileItRuns(t *testing.T) {
 	s.eventually(status, "6 of 6 acceptors are serving")
 	for groupOf(must(client.Commit(s.ctx, op("yard", "")))) != 1 {
 	}
+	s.ok("pause -p c/admin.toml yard -- true")
 
 	// The last member is the one that dials none of the others.
 	replace := "replace c --acceptor 18 --with " + addresses[3]

@@ -55,7 +55,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("Try it:", demoCommand(), devCommand())
 	group("Run a cluster:", initCommand(), serveCommand(), rejoinCommand(), upgradeStoreCommand())
-	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand(), shardCommand())
+	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand(), pauseCommand(), shardCommand())
 	group("Join from any language:", agentCommand(), conformCommand())
 	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand(), trustIssuerCommand(), pemProfileCommand())
 	group("Look inside:", statusCommand(), pendingCommand(), whyCommand(), txCommand(), abortCommand(), forceCommand(), consoleCommand(), versionCommand())

@@ -78,3 +78,6 @@ func (c *Client) Abort(ctx context.Context, id keelwright.ID) (keelwright.Outcom
 	askAll[struct{}](ctx, c, "/v1/tx/"+id.String()+"/give-up", []byte{})
 	return c.Lookup(ctx, id)
 }
+
+// Profile is the admin's profile that the client uses.
+func (c *Client) Profile() *config.Profile { return c.profile }

@@ -35,7 +35,7 @@ type Identity struct {
 	Holder string // its role and name
 	Key    string // by which it can be revoked: its key, and then any term
 
-	LookupsOnly bool // a client that may address no service at all
+	LookupsOnly bool // an operator, who may pause a service but send it no work
 
 	Group      GroupID // of an acceptor
 	Generation uint64  // of an acceptor's machine; see [Host]

@@ -36,6 +36,9 @@ const (
 	Fetch                   // the same, and with the result that the part has kept
 )
 
+// WhatIsHeld is the kind of an operator's request, which has no body.
+const WhatIsHeld Kind = 0
+
 // A Request is the body of a [protocol.Request].
 type Request struct {
 	Kind     Kind

@@ -1,0 +1,226 @@
+package pause
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/node"
+	"github.com/keelwright/keelwright/internal/printable"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+	"github.com/keelwright/keelwright/internal/steps"
+	"github.com/keelwright/keelwright/internal/transport"
+)
+
+const (
+	// pollInterval is how soon a question is first asked again. The gap then doubles, up to flow.RetryInterval.
+	pollInterval = 4 * time.Millisecond
+	// renewInterval is how often an order to hold is repeated.
+	renewInterval = protocol.PauseNoticeInterval / 2
+	// stragglerWait is how long a round waits for more than a majority, so that the pause can outlive an acceptor.
+	stragglerWait = 100 * time.Millisecond
+	// maxAnswers may wait to be read. Any more are dropped, and asked for again.
+	maxAnswers = 4096
+)
+
+// A link is the operator's machine. It keeps the pause's lease, and hands answers over.
+type link struct {
+	routing.Router
+	order    protocol.PauseOrder
+	renewDue protocol.Time
+	answers  chan answer
+}
+
+type answer struct {
+	from protocol.AcceptorID
+	protocol.Response
+}
+
+func (l *link) Connected(now protocol.Time, p protocol.Peer, who protocol.Identity) {
+	l.Router.Connected(now, p, who)
+	l.renewDue = now // one that has restarted should hear of the pause before it serves
+}
+
+func (l *link) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	sender := l.Hear(now, from, m)
+	if r, ok := m.(protocol.Response); ok && sender != routing.Nobody && r.Tag%2 == 1 && len(l.answers) < maxAnswers {
+		l.answers <- answer{sender, r}
+	}
+}
+
+func (l *link) Tick(now protocol.Time) protocol.Time {
+	if !l.order.Hold {
+		return protocol.Never
+	}
+	if now >= l.renewDue {
+		l.renewDue = now + renewInterval
+		l.sendOrder(0)
+	}
+	return l.renewDue
+}
+
+func (l *link) reachable() []protocol.AcceptorID {
+	return slices.DeleteFunc(slices.Clone(l.Online), func(a protocol.AcceptorID) bool { return l.ContactOf(a).Suspect() })
+}
+
+func (l *link) sendOrder(tag uint64) {
+	body, _ := json.Marshal(l.order) // it has nothing that could fail
+	for _, a := range l.Online {
+		l.Send(a, protocol.Request{Tag: tag, Body: body})
+	}
+}
+
+// An operator asks the questions of one pause, from one goroutine.
+type operator struct {
+	runner   *node.Runner
+	link     *link
+	services []string
+
+	// All that the acceptors have reported.
+	layout protocol.Layout
+	stores map[string]bool
+
+	first, latest map[protocol.AcceptorID]protocol.PauseReport // of step 1, and of the last round
+	firstLayout   protocol.Layout
+}
+
+func connect(ctx context.Context, p *config.Profile, services []string) (*operator, error) {
+	keyring := config.NewKeyring(p, transport.EnvFrom(ctx).WallClock)
+	n := node.New(transport.Config{TLS: keyring.TLS(), Logger: slog.Default()})
+	l := &link{
+		Router: routing.New(p.GroupSize, n, func() {}), answers: make(chan answer, maxAnswers),
+		order: protocol.PauseOrder{ID: rand.Uint64(), Services: services},
+	}
+	n.Guard(keyring)
+	n.Attach(l)
+	runner, err := n.Run(ctx, "", p.Acceptors, n.Step)
+	return &operator{runner: runner, link: l, services: services, stores: map[string]bool{}}, err
+}
+
+func (o *operator) setHold(hold bool) {
+	o.runner.Do(func(time.Duration) {
+		o.link.order.Serial++
+		o.link.order.Hold = hold
+	})
+}
+
+// ask calls send in a turn, again and again, and take with each answer, until done or the context's end. The
+// tag is new, so every answer that is taken was given after ask was called.
+func (o *operator) ask(ctx context.Context, send func(tag uint64) func(time.Duration), take func(answer), done func() bool) bool {
+	tag, again := rand.Uint64()|1, time.After(0)
+	for gap := pollInterval; !done(); {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-again:
+			o.runner.Do(send(tag))
+			again, gap = time.After(gap), min(2*gap, flow.RetryInterval)
+		case a := <-o.link.answers:
+			if a.Tag == tag {
+				take(a)
+			}
+		}
+	}
+	return true
+}
+
+// askAcceptors gets reports from a majority of each group, and from any other acceptor that is prompt or may be needed.
+func (o *operator) askAcceptors(ctx context.Context) error {
+	before := o.latest
+	o.latest = map[protocol.AcceptorID]protocol.PauseReport{}
+	older, began := map[protocol.AcceptorID]bool{}, time.Now()
+	answered := func(a protocol.AcceptorID) bool { _, ok := o.latest[a]; return ok }
+	o.ask(ctx, func(tag uint64) func(time.Duration) {
+		return func(time.Duration) { o.link.sendOrder(tag) }
+	}, func(a answer) {
+		var r protocol.PauseReport
+		if a.Why != nil {
+			older[a.from] = true
+		} else if a.Service == "" && json.Unmarshal(a.Body, &r) == nil {
+			o.latest[a.from] = r
+			o.layout, _ = o.layout.Merge(r.Layout)
+			for _, name := range r.Stores {
+				o.stores[name] = true
+			}
+		}
+	}, func() bool {
+		_, tooFew := o.lacksMajority(answered)
+		_, doubt := o.lacksMajority(o.vouches)
+		wait := stragglerWait
+		if doubt && o.first != nil {
+			wait = flow.OutageAfter
+		}
+		return !tooFew && (!o.awaitsAny(before) || time.Since(began) >= wait)
+	})
+	switch g, lacking := o.lacksMajority(answered); {
+	case lacking && len(older) > 0:
+		return fmt.Errorf("the acceptors %v are of a release that cannot pause: upgrade them", slices.Sorted(maps.Keys(older)))
+	case lacking:
+		return fmt.Errorf("no majority of group %d answered", g)
+	}
+	return nil
+}
+
+// awaitsAny reports whether some member has yet to report that did in the round before, or if there was none, any at all.
+func (o *operator) awaitsAny(before map[protocol.AcceptorID]protocol.PauseReport) bool {
+	for _, g := range o.layout.Groups {
+		for m := range protocol.Member(len(g.Hosts)) {
+			_, did := before[g.ID.Acceptor(m)]
+			if _, has := o.latest[g.ID.Acceptor(m)]; !has && g.Stage != protocol.Retired && (did || before == nil) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// askStores waits until each store has answered, and if it must be empty, has said that it is.
+func (o *operator) askStores(ctx context.Context, empty bool) error {
+	awaited, sent := map[string]error{}, 0
+	for name := range o.stores {
+		awaited[name] = errors.New("does not answer")
+	}
+	if o.ask(ctx, func(tag uint64) func(time.Duration) {
+		sent++
+		names, turn := slices.Collect(maps.Keys(awaited)), sent
+		return func(time.Duration) {
+			for i, relays := 0, o.link.reachable(); i < len(names) && len(relays) > 0; i++ {
+				o.link.Send(relays[turn%len(relays)], protocol.Request{Tag: tag, Service: names[i], Affinity: uint16(turn)})
+			}
+		}
+	}, func(a answer) {
+		if awaited[a.Service] == nil {
+			return
+		}
+		switch r, err := steps.DecodeReply(a.Body); {
+		case a.Why != nil:
+			awaited[a.Service] = errors.New("is not connected, so its store cannot be checked: start it")
+		case err != nil:
+			awaited[a.Service] = err
+		case r.Failure != nil && r.Failure.Cause == protocol.Invalid:
+			awaited[a.Service] = errors.New("is of a release that cannot pause: upgrade it")
+		case r.Failure != nil:
+			awaited[a.Service] = fmt.Errorf("cannot read its store: %s", printable.String(r.Failure.Reason))
+		case r.Found && empty:
+			var id keelwright.ID
+			copy(id[:], r.Value)
+			awaited[a.Service] = fmt.Errorf("still holds a part: see `keelwright tx %s`", id)
+		default:
+			delete(awaited, a.Service)
+		}
+	}, func() bool { return len(awaited) == 0 }) {
+		return nil
+	}
+	name := slices.Min(slices.Collect(maps.Keys(awaited)))
+	return fmt.Errorf("the service %s %w", name, awaited[name])
+}

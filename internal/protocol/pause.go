@@ -1,0 +1,53 @@
+package protocol
+
+import "time"
+
+// An operator can pause services; see package ops/pause. What follows travels as JSON in the body of a [Request] or
+// a [Response] that names no service. An earlier release refuses or ignores those, where it would hang up on a new message.
+type (
+	// A PauseOrder begins, renews or ends a pause at one acceptor.
+	PauseOrder struct {
+		ID       uint64
+		Serial   uint64 // rises with each order, since they may overtake each other
+		Services []string
+		Hold     bool
+	}
+
+	// A PauseReport answers one.
+	PauseReport struct {
+		PauseStamp
+		UnderWay int      // the services' transactions that the acceptor is coordinating
+		Stores   []string // the names under which they are served, which are several if they have shards
+		Layout   Layout
+	}
+
+	// A PauseStamp stays the same for as long as an acceptor keeps a pause, and accepts no commit for its services.
+	PauseStamp struct {
+		Began   uint64 // drawn at random when the pause began there
+		Commits uint64
+	}
+
+	// A PauseNotice tells a client of all the paused services that it may address.
+	PauseNotice struct {
+		Version  uint64
+		Services []string
+	}
+)
+
+const (
+	// PauseLease is how long a pause outlasts its last order.
+	PauseLease = 5 * time.Second
+
+	// PauseNoticeTag is the tag of the Response that has a PauseNotice. That of any call is odd.
+	PauseNoticeTag = 4
+	// PauseNoticeInterval is how often a notice is repeated while a pause is being renewed.
+	PauseNoticeInterval = 400 * time.Millisecond
+)
+
+// WhyPaused refuses a transaction of a paused service. A client of an earlier release waits a second for that cause to pass.
+func WhyPaused(service string) Why {
+	return Why{Cause: Busy, Service: service, Reason: "an operator has paused the service"}
+}
+
+// Paused reports whether this is a [WhyPaused].
+func (w Why) Paused() bool { return w == WhyPaused(w.Service) }
