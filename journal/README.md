@@ -135,6 +135,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Security and operations
 
+- [pause](pause.md): A pause holds work back as well as it can, and then checks whether that worked.
 - [profiles](profiles.md): Each process has one file, with its rights in the certificate.
 - [credentials](credentials.md): Keys are revoked and rotated with no restart.
 - [shares](shares.md): An acceptor is shared out by credential.

@@ -1,6 +1,6 @@
 # sql-52. What the application does after a vote can keep an outcome from being applied
 
-**Partly open.** A change of schema or of privileges still can. The part stays held and logged, and is finished once the cause is removed. Nothing is lost.
+**Partly open.** A change of schema or of privileges still can. The part stays held and logged, and is finished once the cause is removed. Nothing is lost. A migration under [`keelwright pause`](../pause.md) meets no such part.
 
 **How it showed.** While an `Insert` was held, the application inserted its key, deleted its parent row, or added a constraint that it breaks. Every commit then failed.
 

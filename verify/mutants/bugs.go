@@ -20,7 +20,7 @@ const (
 	sdk      = "internal/sdk"
 )
 
-var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs)
+var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, pauseBugs)
 
 var basicBugs = []bug{
 	// Paxos.

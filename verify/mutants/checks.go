@@ -40,6 +40,7 @@ var checks = []check{
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"tags of parts", []string{sdk}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},
+	{"pauses", []string{pause}, false, goTest(pause, "TestAPauseHasNotHeld.*|TestEveryGroupThat.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 
