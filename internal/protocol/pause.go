@@ -8,7 +8,7 @@ type (
 	// A PauseOrder begins, renews or ends a pause at one acceptor.
 	PauseOrder struct {
 		ID       uint64
-		Serial   uint64 // rises with each order, since they may overtake each other
+		Serial   uint64 // rises from 1 with each order, since they may overtake each other
 		Services []string
 		Hold     bool
 	}

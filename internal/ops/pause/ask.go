@@ -25,7 +25,7 @@ import (
 const (
 	// pollInterval is how soon a question is first asked again. The gap then doubles, up to flow.RetryInterval.
 	pollInterval = 4 * time.Millisecond
-	// renewInterval is how often an order to hold is repeated.
+	// renewInterval is how often the order is repeated.
 	renewInterval = protocol.PauseNoticeInterval / 2
 	// stragglerWait is how long a round waits for more than a majority, so that the pause can outlive an acceptor.
 	stragglerWait = 100 * time.Millisecond
@@ -59,9 +59,6 @@ func (l *link) Receive(now protocol.Time, from protocol.Peer, m protocol.Message
 }
 
 func (l *link) Tick(now protocol.Time) protocol.Time {
-	if !l.order.Hold {
-		return protocol.Never
-	}
 	if now >= l.renewDue {
 		l.renewDue = now + renewInterval
 		l.sendOrder(0)
@@ -99,7 +96,7 @@ func connect(ctx context.Context, p *config.Profile, services []string) (*operat
 	n := node.New(transport.Config{TLS: keyring.TLS(), Logger: slog.Default()})
 	l := &link{
 		Router: routing.New(p.GroupSize, n, func() {}), answers: make(chan answer, maxAnswers),
-		order: protocol.PauseOrder{ID: rand.Uint64(), Services: services},
+		order: protocol.PauseOrder{ID: rand.Uint64(), Serial: 1, Services: services},
 	}
 	n.Guard(keyring)
 	n.Attach(l)

@@ -73,6 +73,9 @@ func (lg *ledger) mayCommitFor(p *pause, record protocol.Message) bool {
 	return false
 }
 
+// isPausing reports whether an operator has given an order in this session, which may then ask services what they hold.
+func (s *session) isPausing() bool { return s.pauseSerial > 0 }
+
 func (a *Acceptor) onPauseOrder(from *session, m protocol.Request) {
 	p := pause{until: a.now + protocol.PauseLease}
 	if json.Unmarshal(m.Body, &p.PauseOrder) != nil || p.Serial < from.pauseSerial {
