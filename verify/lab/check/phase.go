@@ -37,7 +37,7 @@ var effects = map[string]effect{
 	"kill-database": {stops: true}, // its targets are the processes that use the database
 
 	// These excuse nothing.
-	"slow-disk": {}, "slow": {}, "clock": {}, "network": {}, "load": {}, "shift": {}, "add-group": {}, "remove-group": {},
+	"slow-disk": {}, "slow": {}, "clock": {}, "network": {}, "load": {}, "shift": {}, "add-group": {}, "remove-group": {}, "add-shard": {},
 }
 
 func (c *Conditions) phase(acceptors []int, span Span) phase {

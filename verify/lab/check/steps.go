@@ -13,6 +13,7 @@ var (
 	Results        = Rule{"steps", "results"}          // what a service applies is the run whose result the client got
 	ReadYourWrites = Rule{"steps", "read-your-writes"} // a client that asked returns only after every service has the outcome
 	OncePerKey     = Rule{"steps", "once-per-key"}     // one transaction commits under a key, and every try is told of that one
+	RowsMoved      = Rule{"shards", "rows-moved"}      // each row is in one shard, with all that was ever applied to it
 )
 
 // workOrKey judges the events of some work, or of a key.
@@ -23,6 +24,8 @@ func (c *Checker) workOrKey(events []history.Event) {
 		if slices.ContainsFunc(events, func(e history.Event) bool { return e.Number != first.Number }) {
 			c.violate(OncePerKey, "two transactions are said to have committed under one key")
 		}
+	case history.Miscounted:
+		c.violate(RowsMoved, "%d keys of %v are in several shards, or do not show what the ledgers say was applied", first.Number, first.Service)
 	case history.Opened:
 		open := Span{first.At, max(first.At, c.conditions.EndOf(first.Recording))}
 		if last := &events[len(events)-1]; last.Sighting == history.Closed {
@@ -41,7 +44,7 @@ func (c *Checker) steps(events []history.Event) {
 		case e.Kind != history.Step:
 		case e.Sighting == history.Kept:
 			for _, saw := range events {
-				if saw.Kind == history.Step && saw.Sighting == history.Saw && saw.Service == e.Service && saw.Number != e.Number {
+				if saw.Kind == history.Step && saw.Sighting == history.Saw && saw.Service.Whole() == e.Service.Whole() && saw.Number != e.Number {
 					c.violate(Results, "the client was given the result %x, and %v applied the run that returned %x", saw.Number, e.Service, e.Number)
 				}
 			}

@@ -41,6 +41,7 @@ type booker struct {
 	*child
 	clients []system.Client
 	names   []string // by service
+	sharded int      // so many of them have shards
 	handed  chan *job
 	idle    atomic.Int32
 }
@@ -64,13 +65,16 @@ func (j *job) Value(key any) any {
 }
 
 func (c *child) book(ctx context.Context) (err error) {
-	b := &booker{child: c, handed: make(chan *job)}
+	b := &booker{child: c, sharded: c.setup.Scenario.ShardedServices(), handed: make(chan *job)}
 	for s := range c.setup.Scenario.Cluster.Services {
 		b.names = append(b.names, scenario.ServiceName(s))
 	}
 	trace := keelwright.Trace{
-		Submit: func(ctx context.Context, id keelwright.ID, _ []keelwright.Op) {
+		Submit: func(ctx context.Context, id keelwright.ID, ops []keelwright.Op) {
 			j := ctx.Value(jobKey{}).(*job)
+			if b.sharded > 0 {
+				j.record = j.record.At(servicesOf(ops))
+			}
 			c.recorder.Submit(j.record, id)
 			for i, result := range j.results {
 				c.recorder.Step(history.Saw, id, j.Services[i], result)
@@ -91,6 +95,11 @@ func (c *child) book(ctx context.Context) (err error) {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
+	finishMoves, err := c.beginMoves(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, finishMoves()) }()
 	c.setReady()
 	select {
 	case <-c.begun:
@@ -177,7 +186,7 @@ func (b *booker) commit(j *job) {
 	}
 	ops := make([]keelwright.Op, len(j.Services))
 	for i, s := range j.Services {
-		ops[i] = keelwright.Op{Service: b.names[s], Payload: j.Payload(i)}
+		ops[i] = keelwright.Op{Service: b.names[s], By: b.by(j, i), Payload: j.Payload(i)}
 	}
 	_, err := b.client().Commit(j, ops...)
 	b.recorder.End(j.record, resultOf(err))

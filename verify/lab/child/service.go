@@ -48,9 +48,7 @@ type lock struct {
 }
 
 func lockOf(part keelwright.Part) lock {
-	number, err := strconv.ParseUint(part.Service[1:], 10, 16)
-	must(err)
-	return lock{part.Tx, history.Service(number)}
+	return lock{part.Tx, serviceOf(part.Service)}
 }
 
 func (c *child) serve(ctx context.Context) (err error) {
@@ -99,6 +97,8 @@ func (s *stock) serveEndpoints(ctx context.Context) error {
 		store := s.served()
 		if len(endpoints) > 1 {
 			store = oneService{s, endpoint.Name}
+		} else if c.node.Shard {
+			store = shardStock{s, s.store.(*embedded.DB)}
 		}
 		group.Go(func() error { return c.system.Serve(ctx, endpoint, store, trace) })
 	}
@@ -136,6 +136,10 @@ func (s *stock) openEmbedded() (err error) {
 }
 
 func (s *stock) takeEmbedded(ctx context.Context, tx *embedded.Tx, req keelwright.Request) error {
+	if len(req.Payload) == 0 { // a part that only keeps a key or moves slots
+		tx.Record(nil)
+		return nil
+	}
 	return s.take(ctx, req, func(order load.Order) error {
 		key := strconv.FormatUint(uint64(order.Key), 10)
 		if order.Exclusive {
@@ -143,7 +147,9 @@ func (s *stock) takeEmbedded(ctx context.Context, tx *embedded.Tx, req keelwrigh
 				return err
 			}
 		}
-		if w := workOf(ctx); w != nil {
+		if w := workOf(ctx); w != nil && s.child.node.Shard {
+			tx.Record(append(w.run.bytes(), key...))
+		} else if w != nil {
 			tx.Record(w.run.bytes())
 		} else {
 			tx.Record(nil)

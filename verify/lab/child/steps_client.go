@@ -60,7 +60,7 @@ func (b *booker) stepThrough(j *job) error {
 	} else {
 		ops := make([]keelwright.Op, len(j.Services))
 		for i, s := range j.Services {
-			ops[i] = keelwright.Op{Service: b.names[s], Payload: withTrailer(j.Payload(i), 0, j.key)}
+			ops[i] = keelwright.Op{Service: b.names[s], By: b.by(j, i), Payload: withTrailer(j.Payload(i), 0, j.key)}
 		}
 		result, err = client.Exec(j, ops, opts...)
 	}
@@ -89,6 +89,10 @@ func (b *booker) steps(ctx context.Context, j *job) error {
 	j.results = j.results[:0]
 	var last uint64
 	for i, s := range j.Services {
+		ctx := ctx
+		if key := b.by(j, i); key != "" {
+			ctx = keelwright.By(ctx, key)
+		}
 		value, err := keelwright.Step(ctx, b.names[s], withTrailer(j.Payload(i), last, j.key))
 		if err != nil {
 			return err

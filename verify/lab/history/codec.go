@@ -109,7 +109,7 @@ func (e *Event) setValue(v byte) (ok bool) {
 	case Step:
 		e.Sighting = Sighting(v)
 	}
-	return e.Kind >= Submit && e.Kind <= Step && e.Sighting <= Keyed && e.Outcome <= Refused && e.Result <= ResultUnknown
+	return e.Kind >= Submit && e.Kind <= Step && e.Sighting <= Miscounted && e.Outcome <= Refused && e.Result <= ResultUnknown
 }
 
 func bit(b bool) byte {

@@ -22,7 +22,6 @@ package history
 
 import (
 	"math"
-	"strconv"
 	"time"
 	_ "unsafe" // for go:linkname
 
@@ -52,9 +51,6 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
 // A Service is a service's number, hottest first.
 type Service uint16
-
-// String returns the service's name: s0, s1 and so on.
-func (s Service) String() string { return "s" + strconv.Itoa(int(s)) }
 
 // An Outcome is what a client was told or a participant learned.
 type Outcome uint8

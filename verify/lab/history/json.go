@@ -61,6 +61,9 @@ func appendWord(b []byte, key, word string) []byte {
 }
 
 func appendService(b []byte, s Service) []byte {
+	if s >= FirstShard {
+		return strconv.AppendQuote(b, s.String())
+	}
 	return append(strconv.AppendUint(append(b, `"s`...), uint64(s), 10), '"')
 }
 

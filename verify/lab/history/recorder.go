@@ -133,6 +133,12 @@ type Booking struct {
 	services []Service
 }
 
+// At returns the booking as one of its transactions has it: with the shards that were asked.
+func (b Booking) At(services []Service) Booking {
+	b.services = services
+	return b
+}
+
 // Arrive records that the client takes up a booking that was due at the scheduled time. From
 // here on it counts as offered, and as unknown unless End follows. The Booking keeps services.
 func (r *Recorder) Arrive(scheduled Time, services []Service, traits Traits) Booking {

@@ -26,6 +26,7 @@ const (
 	Shift       Action = "shift"
 	AddGroup    Action = "add-group"
 	RemoveGroup Action = "remove-group"
+	AddShard    Action = "add-shard"
 )
 
 // Kills reports whether the action ends its targets' processes.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/keelwright/keelwright/verify/lab/history"
 )
 
 // A Plan is what a scenario comes to under its seed.
@@ -30,6 +32,7 @@ type Process struct {
 	Group    int    `json:"group,omitempty"`   // of an acceptor
 	Member   int    `json:"member,omitempty"`  // and its number there
 	Replica  int    `json:"replica,omitempty"` // replicas of the same services are listed together
+	Shard    bool   `json:"shard,omitempty"`   // of a service, whose number [history.Service.Whole] gives
 }
 
 // A Fault is one occurrence of an event. Times count from the start of the measured window.
@@ -50,7 +53,7 @@ type Fault struct {
 }
 
 // ServiceName returns the name of the service with the given number.
-func ServiceName(service int) string { return "s" + strconv.Itoa(service) }
+func ServiceName(service int) string { return history.Service(service).String() }
 
 // ClientName returns the name of the client with the given number. A process is named for its first client.
 func ClientName(client int) string { return "client-" + strconv.Itoa(client) }
@@ -60,7 +63,7 @@ func ClientName(client int) string { return "client-" + strconv.Itoa(client) }
 func (s *Scenario) Plan() *Plan {
 	groups, _ := s.groups()
 	faults := s.occurrences(groups)
-	plan := &Plan{Processes: s.grown().deal(faults), Groups: groups, load: s.Load, network: s.Network}
+	plan := &Plan{Processes: s.deal(faults), Groups: groups, load: s.Load, network: s.Network}
 	for _, f := range faults {
 		plan.resolve(&f)
 		plan.Faults = append(plan.Faults, f)
@@ -139,22 +142,22 @@ func (c Cluster) drawAny(rng *rand.Rand, selectors []Selector, firstAcceptor, en
 }
 
 // deal lists the processes. Each kind is dealt to the zones in turn, starting from zone 0.
-func (c Cluster) deal(faults []Fault) []Process {
-	named := make(map[int]bool)
+func (s *Scenario) deal(faults []Fault) []Process {
+	c, sharded, named := s.grown(), s.ShardedServices(), make(map[int]bool)
 	for _, f := range faults {
 		for _, sel := range slices.Concat(f.Event.Target, f.Event.From) {
-			if sel.Kind == Service && sel.Index != All {
+			if sel.Kind == Service && sel.Index >= sharded {
 				named[sel.Index] = true
 			}
 		}
 	}
-	shared := make([][]int, min(c.ServiceProcesses, c.Services-len(named)))
+	shared := make([][]int, min(c.ServiceProcesses, c.Services-sharded-len(named)))
 	var alone []int
-	for service := range c.Services {
+	for service := sharded; service < c.Services; service++ {
 		if named[service] {
 			alone = append(alone, service)
 		} else {
-			turn := (service - len(alone)) % len(shared)
+			turn := (service - sharded - len(alone)) % len(shared)
 			shared[turn] = append(shared[turn], service)
 		}
 	}
@@ -181,6 +184,12 @@ func (c Cluster) deal(faults []Fault) []Process {
 	for i, service := range alone {
 		replicate(len(shared)+i, fmt.Sprint("service-", service), []int{service})
 	}
+	next := len(shared) + len(alone)
+	s.dealShards(func(name string, services []int) {
+		add(Service, next, name, services)
+		processes[len(processes)-1].Shard = true
+		next++
+	})
 	for i := range c.ProcessesOfClients() {
 		add(Client, i, ClientName(i), nil)
 		for p, client := &processes[len(processes)-1], i; client < c.Clients; client += c.ProcessesOfClients() {
@@ -226,7 +235,7 @@ func (p Process) matches(sel Selector) bool {
 	case sel.Index == All:
 		return true
 	case sel.Kind == Service:
-		return slices.Contains(p.Services, sel.Index)
+		return slices.Contains(p.Services, sel.Index) || int(history.Service(p.Services[0]).Whole()) == sel.Index
 	case sel.Kind == Client:
 		return slices.Contains(p.Clients, sel.Index)
 	}

@@ -35,6 +35,7 @@ type Cluster struct {
 	Retention Duration `toml:"retention" json:"retention"`
 	Services  int      `toml:"services" json:"services"`
 	Replicas  int      `toml:"replicas" json:"replicas"`
+	Shards    int      `toml:"shards" json:"shards"`
 	Store     string   `toml:"store" json:"store"`
 	// QueueStatements has PostgreSQL's handler use postgres.Queue, which saves a round trip. In one run at 3,200
 	// bookings a second the p99 was 44 ms, against 66. It is off because only a handler that needs no result can
@@ -122,7 +123,7 @@ func Default() *Scenario {
 		Name: "example", Seed: 1, Duration: Duration{time.Minute},
 		Cluster: Cluster{
 			System: "keelwright", Acceptors: 3, Groups: 1, Retention: Duration{time.Hour}, Services: 400,
-			Replicas: 1, Store: "embedded", Disk: "shared", SyncTime: Duration{200 * time.Microsecond},
+			Replicas: 1, Shards: 1, Store: "embedded", Disk: "shared", SyncTime: Duration{200 * time.Microsecond},
 			ServiceProcesses: 16, Clients: 8, Zones: 1,
 		},
 		Load: Load{

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/keelwright/keelwright/verify/lab/history"
 )
 
 // Bounds that keep a mistyped number from exhausting the machine.
@@ -14,7 +16,7 @@ const (
 	maxOccurrences = 10000 // of all events together
 	maxProcesses   = 4096  // of one kind
 	maxGroups      = 64
-	maxServices    = 65535
+	maxServices    = history.FirstShard
 	maxKeys        = 100_000_000
 	maxRate        = 1e7
 )
@@ -73,6 +75,7 @@ func (s *Scenario) Validate() error {
 	}
 	p.where = ""
 	p.require(occurrences <= maxOccurrences, "events would happen more than %d times", maxOccurrences)
+	s.validateShards(p)
 	groups, ok := s.groups()
 	p.require(ok, "remove-group would remove the last group")
 	p.require(len(groups) <= maxGroups, "the run would have more than %d groups", maxGroups)
@@ -115,6 +118,7 @@ func (c Cluster) validate(p *problems) {
 	within(p, "groups", c.Groups, 1, maxGroups)
 	within(p, "retention", c.Retention.Duration, time.Millisecond, maxTime)
 	within(p, "services", c.Services, 1, maxServices)
+	within(p, "shards", c.Shards, 1, maxShards)
 	within(p, "replicas", c.Replicas, 1, 64)
 	p.require(c.Replicas <= 1 || c.SQL(), "replicas above 1 need a SQL store")
 	p.require(c.Replicas <= 1 || c.System == "keelwright", "replicas above 1 cannot be applied to %s", c.System)
@@ -182,6 +186,7 @@ var grammar = map[Action]struct{ needs, may []string }{
 	Shift:       {},
 	AddGroup:    {},
 	RemoveGroup: {},
+	AddShard:    {},
 }
 
 func (e Event) validate(p *problems, s *Scenario) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/verify/lab/scenario"
 )
 
@@ -49,6 +51,9 @@ func issueProfiles(c scenario.Cluster, nodes []Node, format func(*config.Profile
 	var holders []Node
 	for _, n := range nodes {
 		holders = append(holders, n.Endpoints(c)...)
+		if n.Name == scenario.ClientName(0) && slices.ContainsFunc(nodes, func(n Node) bool { return n.Shard }) {
+			holders = append(holders, MoverOf(n))
+		}
 	}
 	for _, n := range holders {
 		// Nobody is told of a younger group. Clients and services know only of the first.
@@ -75,6 +80,12 @@ func issueProfiles(c scenario.Cluster, nodes []Node, format func(*config.Profile
 		}
 	}
 	return nil
+}
+
+// MoverOf returns the client by which a client's process moves slots.
+func MoverOf(n Node) Node {
+	n.Name = shard.Mover
+	return n
 }
 
 func serviceNames(n Node) (names []string) {
@@ -109,7 +120,11 @@ func (p product) Accept(ctx context.Context, n Node, opts AcceptOptions) error {
 }
 
 func (p product) Serve(ctx context.Context, n Node, store keelwright.Store, trace keelwright.Trace) error {
-	return keelwright.Serve(ctx, n.Profile(), store, keelwright.WithLogger(p.logger), keelwright.WithTrace(trace),
+	shardedSince := uint64(0)
+	if n.Shard {
+		shardedSince = 1
+	}
+	return keelwright.Serve(ctx, n.Profile(), store, keelwright.WithLogger(p.logger), keelwright.WithTrace(trace), keelwright.WithShards(shardedSince),
 		keelwright.WithSharedKeys()) // the clients retry each other's bookings
 }
 
