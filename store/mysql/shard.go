@@ -36,7 +36,7 @@ var (
 
 var slotStatements = sqlwork.SlotStatements{
 	Literal: `X'%x'`,
-	Share:   `SELECT k, value FROM keelwright_claim WHERE k = ? LIMIT 1 LOCK IN SHARE MODE`,
+	Share:   `SELECT value FROM keelwright_claim WHERE k = ? LIMIT 1 LOCK IN SHARE MODE`,
 	Lock:    `SELECT k, value FROM keelwright_claim FORCE INDEX (PRIMARY) WHERE k IN (%s) ORDER BY k FOR UPDATE`,
 	Add:     `INSERT IGNORE INTO keelwright_claim VALUES %s`,
 	Put:     `INSERT INTO keelwright_claim VALUES %s ON DUPLICATE KEY UPDATE value = VALUES(value), stamp = VALUES(stamp)`,

@@ -20,7 +20,7 @@ var (
 // FOR SHARE. A lock on the key alone lets the record change, and keeps out only the drain. A prepared transaction keeps it.
 var slotStatements = sqlwork.SlotStatements{
 	Literal: `decode('%x', 'hex')`,
-	Share:   `SELECT k, value FROM keelwright_claim WHERE k = $1 FOR KEY SHARE`,
+	Share:   `SELECT value FROM keelwright_claim WHERE k = $1 FOR KEY SHARE`,
 	Lock:    `SELECT k, value FROM keelwright_claim WHERE k IN (%s) ORDER BY k FOR NO KEY UPDATE`,
 	Add:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT DO NOTHING`,
 	Put:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT (k) DO UPDATE SET value = excluded.value, stamp = excluded.stamp`,

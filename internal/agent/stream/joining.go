@@ -97,13 +97,15 @@ func (s *scope) call(r *pending) *Message {
 	defer s.mu.Unlock()
 	o := &outgoing{service: r.Service, route: route, ticket: ticket, done: done}
 	s.calls = append(s.calls, o)
-	return &Message{Call: uint64(len(s.calls)), Headers: o.headers()}
+	return o.next(&Message{Call: uint64(len(s.calls))}, s.owner.ShardHosts)
 }
 
-func (o *outgoing) headers() map[string]string {
-	headers := map[string]string{}
-	o.route.SetHeaders(o.ticket, func(name, value string) { headers[name] = value })
-	return headers
+// next adds what the library needs for the call's next try.
+func (o *outgoing) next(m *Message, hosts ShardHosts) *Message {
+	m.Headers = map[string]string{}
+	o.route.SetHeaders(o.ticket, func(name, value string) { m.Headers[name] = value })
+	m.Host = hosts.of(o.service, m.Headers[propagation.ShardHeader])
+	return m
 }
 
 // called takes what came of sending a call.
@@ -116,7 +118,7 @@ func (s *scope) called(r *pending) *Message {
 	o := s.calls[r.Call-1]
 	reply := propagation.Reply{Receipts: r.Receipts, Refusal: propagation.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
 	if o.route.Again(reply) {
-		return &Message{Again: true, Headers: o.headers()}
+		return o.next(&Message{Again: true}, s.owner.ShardHosts)
 	}
 	receipts, err := reply.Outcome(o.service)
 	o.done(receipts, err)

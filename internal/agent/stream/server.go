@@ -43,6 +43,8 @@ func LimitThreads() {
 
 // A Server serves libraries. Set its fields before Serve.
 type Server struct {
+	ShardHosts ShardHosts
+
 	Client  *keelwright.Client  // nil if the agent submits nothing; dialled with [ClientTrace]
 	Service *keelwright.Service // nil if it takes no part; serves the result of [Server.Store]
 

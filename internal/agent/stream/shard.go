@@ -2,6 +2,9 @@ package stream
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/keelwright/keelwright"
@@ -12,6 +15,30 @@ import (
 func OpFor(address string, payload []byte) keelwright.Op {
 	service, key, _ := strings.Cut(address, "#")
 	return keelwright.Op{Service: service, By: key, Payload: payload}
+}
+
+// ShardHosts has the host and port of each shard, by service. The last stands for any further shards too, and "{shard}"
+// for a shard's number.
+type ShardHosts map[string][]string
+
+// Set takes SERVICE=HOST,HOST.
+func (h *ShardHosts) Set(text string) error {
+	if *h == nil {
+		*h = ShardHosts{}
+	}
+	service, list, _ := strings.Cut(text, "=")
+	if (*h)[service] = strings.Split(list, ","); slices.Contains((*h)[service], "") || strings.Contains(list, "/") {
+		return errors.New("it must be a service, an equals sign, and its shards' hosts and ports, as in billing=billing-{shard}:8080")
+	}
+	return nil
+}
+
+func (h ShardHosts) of(service, number string) string {
+	n, err := strconv.Atoi(number)
+	if hosts := h[service]; err == nil && len(hosts) > 0 {
+		return strings.ReplaceAll(hosts[min(n, len(hosts)-1)], "{shard}", number)
+	}
+	return ""
 }
 
 // The agent's store is a shard as its records are.

@@ -21,15 +21,17 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
   if (!url.search) url.search = ""; // versions of Node differ on whether they send a lone question mark
   const body = request.body && (await request.arrayBuffer()); // it may be sent more than once
   const { link, token } = scope;
-  const { call, headers: added } = await link.ask({ op: "call", scope: token, service, request: `${request.method} ${url.pathname}${url.search}` });
+  let next = await link.ask({ op: "call", scope: token, service, request: `${request.method} ${url.pathname}${url.search}` });
   const headers = new Headers(request.headers);
-  for (const [name, value] of Object.entries(added!)) headers.set(name, value);
+  const { call } = next;
 
   for (;;) {
+    for (const [name, value] of Object.entries(next.headers ?? {})) headers.set(name, value);
+    const target = next.host ? new URL(`${url.protocol}//${next.host}${url.pathname}${url.search}`) : url;
     let response: Response | undefined;
     let outcome: object;
     try {
-      const sent = await base(url, { ...init, method: request.method, signal: request.signal, headers, body, redirect: "manual" });
+      const sent = await base(target, { ...init, method: request.method, signal: request.signal, headers, body, redirect: "manual" });
       const content = Buffer.from(await sent.arrayBuffer());
       const receipts = sent.headers.get(receiptsHeader);
       if (receipts && sent.body && !isWhole(sent, content)) throw new Error("its reply may have been cut: have the proxy keep Content-Length");
@@ -39,7 +41,8 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
       outcome = { detail: describe((error as Error)?.cause ?? error) }; // fetch's own message is only "fetch failed"
     }
     // The agent answers with an error, or with again, unless there were receipts.
-    if (!(await link.ask({ op: "called", scope: token, call, ...outcome })).again) return response!;
+    next = await link.ask({ op: "called", scope: token, call, ...outcome });
+    if (!next.again) return response!;
     headers.set("connection", "close"); // some servers drop a refusal's own header, and the same process would get every try
   }
 }

@@ -1,3 +1,4 @@
+export { by } from "./client.js";
 export type { Outcome, Payloads, RequestOptions, Result, Transaction, TransactionOptions } from "./client.js";
 export {
   AbortedError, CallError, type Code, Conflict, Decline, EndedError, InvalidError,

@@ -8,6 +8,7 @@ import (
 	"context"
 	"database/sql"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -146,12 +147,14 @@ func (t SlotTx) ForSlots(ctx context.Context, format string, slots shard.Range) 
 }
 
 // Share implements [shard.Tx], as do the methods below.
-func (t SlotTx) Share(ctx context.Context, slot shard.Slot) ([]byte, error) {
-	rows, err := t.Query(ctx, t.SlotStatements.Share, slotKey(slot))
-	if len(rows) == 0 || err != nil { // a drain has replaced the row
-		return nil, cmp.Or(err, keelwright.ErrConflict)
+func (t SlotTx) Share(ctx context.Context, slot shard.Slot) (record []byte, err error) {
+	err = t.Session.useAsStore(ctx, t.Before, func(ctx context.Context, conn *sql.Conn) error {
+		return conn.QueryRowContext(ctx, t.SlotStatements.Share, slotKey(slot)).Scan(&record)
+	})
+	if errors.Is(err, sql.ErrNoRows) { // a drain has replaced the row
+		return nil, keelwright.ErrConflict
 	}
-	return rows[0].Value, nil
+	return record, err
 }
 
 func (t SlotTx) Lock(ctx context.Context, slots shard.Range) ([][]byte, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/dev/subprocess"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // languages names the services, their schemas, and the libraries' folders in sdk.
@@ -39,6 +40,8 @@ type world struct {
 	cluster   *localcluster.Cluster
 	addresses map[string]string // by language
 	roles     []*role
+	shards    int // that each language but Go has, if any
+	binary    string
 }
 
 // A role is a process through all its lives.
@@ -49,8 +52,25 @@ type role struct {
 	start    func() (*subprocess.Process, error)
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{T: t, addresses: map[string]string{}}
+func newWorld(t *testing.T) *world { return newShardedWorld(t, 0) }
+
+// services returns the name of each service, or of each shard.
+func (w *world) services() (names []string) {
+	if w.shards == 0 {
+		return languages[:]
+	}
+	for _, language := range languages[1:] {
+		for n := range w.shards {
+			names = append(names, shard.Name(language, n))
+		}
+	}
+	return names
+}
+
+func schemaOf(name string) string { return strings.NewReplacer(".", "_", "-", "_").Replace(name) }
+
+func newShardedWorld(t *testing.T, shards int) *world {
+	w := &world{T: t, addresses: map[string]string{}, shards: shards}
 	for _, language := range languages[1:] {
 		if out, err := exec.Command(filepath.Join(sdk, language, "prepare")).CombinedOutput(); err != nil {
 			t.Fatalf("sdk/%s/prepare: %v\n%s", language, err, out)
@@ -65,7 +85,7 @@ func newWorld(t *testing.T) *world {
 			w.check(os.RemoveAll(dir))
 		}
 	})
-	binary, err := localcluster.Build(t.TempDir())
+	w.binary, err = localcluster.Build(t.TempDir())
 	w.check(err)
 
 	server, err := localdb.New(localdb.Postgres, "max_connections=400", "max_prepared_transactions=400")
@@ -75,7 +95,7 @@ func newWorld(t *testing.T) *world {
 	w.check(err)
 	t.Cleanup(func() { w.check(w.db.Close()) })
 
-	w.cluster, err = localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Dir: dir, Services: languages[:]})
+	w.cluster, err = localcluster.Start(t.Context(), localcluster.Config{Binary: w.binary, Dir: dir, Services: w.services()})
 	w.check(err)
 	t.Cleanup(w.stop)
 	for i, process := range w.cluster.Acceptors {
@@ -84,13 +104,13 @@ func newWorld(t *testing.T) *world {
 			return w.cluster.Acceptors[i], err
 		}})
 	}
-	for _, language := range languages {
+	for _, name := range w.services() {
 		addresses, err := localcluster.FreeAddresses(1)
 		w.check(err)
-		_, err = w.db.Exec(fmt.Sprintf(`CREATE SCHEMA %s; CREATE TABLE %[1]s.counts (k text PRIMARY KEY, n integer NOT NULL)`, language))
+		_, err = w.db.Exec(fmt.Sprintf(`CREATE SCHEMA %s; CREATE TABLE %[1]s.counts (k text PRIMARY KEY, n integer NOT NULL)`, schemaOf(name)))
 		w.check(err)
-		w.addresses[language] = addresses[0]
-		w.addService(language, server.DSN(language))
+		w.addresses[name] = addresses[0]
+		w.addService(name, server.DSN(schemaOf(name)))
 	}
 	w.revive()
 	return w
@@ -110,10 +130,14 @@ func (w *world) addService(language, dsn string) {
 	socket := c.Join(language + ".sock")
 	_, port, _ := net.SplitHostPort(w.addresses[language])
 	add(language+"'s agent", func() (*subprocess.Process, error) {
-		return c.Spawn("agent-"+language, "agent", "--socket", socket, "--client", c.Client(), "--service", c.Service(language), "--postgres", dsn)
+		args := []string{"agent", "--socket", socket, "--client", c.Client(), "--service", c.Service(language), "--postgres", dsn}
+		for i := 1; i < len(languages) && w.shards > 0; i++ {
+			args = append(args, "--shard-hosts", fmt.Sprintf("%s=%s,%s", languages[i], w.addresses[languages[i]], w.addresses[shard.Name(languages[i], 1)]))
+		}
+		return c.Spawn("agent-"+language, args...)
 	})
 	add(language, func() (*subprocess.Process, error) {
-		return c.SpawnProgram(language, "env", "KEELWRIGHT_TEST_DATABASE="+dsn, filepath.Join(sdk, language, "conformance-app"), socket, port)
+		return c.SpawnProgram(language, "env", "KEELWRIGHT_TEST_DATABASE="+dsn, filepath.Join(sdk, shard.Service(language), "conformance-app"), socket, port)
 	})
 }
 
@@ -145,13 +169,13 @@ func (w *world) revive() {
 	}
 	ctx, cancel := context.WithTimeout(w.Context(), patience)
 	defer cancel()
-	for _, language := range languages {
+	for _, language := range w.services() {
 		w.eventually(language+" is ready", func() bool {
 			_, _, err := send(ctx, freshConnections, http.MethodGet, w.url(language, "/ready"), "")
 			return err == nil
 		})
 	}
-	w.check(w.cluster.Await(ctx, languages[:]...))
+	w.check(w.cluster.Await(ctx, w.services()...))
 }
 
 func (w *world) eventually(what string, holds func() bool) {

@@ -22,7 +22,7 @@ from ._errors import (
 from ._exchange import Part
 from ._ordinary import outside
 from ._scope import Handle
-from ._types import Key, Outcome, Payloads, Result
+from ._types import Key, Outcome, Payloads, Result, by
 
 __all__ = [
     "AbortedError",
@@ -45,6 +45,7 @@ __all__ = [
     "UnappliedError",
     "UnknownOutcomeError",
     "UsageError",
+    "by",
     "joined",
     "outside",
 ]

@@ -29,6 +29,13 @@ class Result:
     """An earlier try with the key had committed, and this is that one's result."""
 
 
+def by(service: str, key: str) -> str:
+    """Names the shard of a service that has a key. Use it wherever a payload or a step names its service."""
+    if not isinstance(key, str) or not key:
+        raise TypeError("by needs the name of a service, and then a key that is a str and not empty")
+    return f"{service}#{key}"
+
+
 def encode(what: str, value: object) -> str:
     if isinstance(value, str):
         value = value.encode()

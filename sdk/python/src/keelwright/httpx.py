@@ -1,10 +1,14 @@
-"""Transports for httpx, through which a request joins a transaction: client.post(url, extensions={"keelwright": tx})."""
+"""Transports for httpx, through which a request joins a transaction: client.post(url, extensions={"keelwright": tx}).
+
+For a service with shards, the extension "keelwright_by" has the key.
+"""
 
 import httpx
 
 from ._errors import describe
 from ._ordinary import refuse_unless_ordinary
 from ._scope import Scope, scope_of
+from ._types import by
 from ._wire import RECEIPTS_HEADER, REFUSAL_HEADER, Message
 
 __all__ = ["AsyncTransport", "Transport"]
@@ -31,7 +35,7 @@ class Transport(httpx.BaseTransport):
                     response.close()
             except Exception as error:
                 called = call.failed(error)
-            if not scope.ask(called).get("again"):  # without receipts, the answer is again or an error
+            if not call.again(scope.ask(called)):  # without receipts, the answer is again or an error
                 return call.response
 
     def close(self) -> None:
@@ -59,7 +63,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
                     await response.aclose()
             except Exception as error:
                 called = call.failed(error)
-            if not (await scope.ask_async(called)).get("again"):
+            if not call.again(await scope.ask_async(called)):
                 return call.response
 
     async def aclose(self) -> None:
@@ -72,17 +76,29 @@ class _Call:
     response: httpx.Response
 
     def __init__(self, scope: Scope, service: str, request: httpx.Request) -> None:
+        if "keelwright_by" in request.extensions:
+            service = by(service, request.extensions["keelwright_by"])
         self.request = {"op": "call", "scope": scope.token, "service": service, "request": f"{request.method} {request.url.raw_path.decode()}"}
         self._original = request
 
     def begin(self, reply: Message) -> None:
         self._called = {"op": "called", "scope": self.request["scope"], "call": reply["call"]}
         self._headers = self._original.headers.copy()  # so that a redirect does not carry the ticket
-        self._headers.update(reply["headers"])
+        self._aim(reply)
+
+    def again(self, reply: Message) -> bool:
+        self._aim(reply)
+        return bool(reply.get("again"))
+
+    def _aim(self, reply: Message) -> None:
+        self._headers.update(reply.get("headers", {}))
+        self._url = self._original.url
+        if host := reply.get("host"):
+            self._url, self._headers["host"] = self._url.copy_with(netloc=host.encode()), host
 
     def outgoing(self, body: bytes) -> httpx.Request:
         original = self._original
-        return httpx.Request(original.method, original.url, headers=self._headers, stream=httpx.ByteStream(body), extensions=original.extensions)
+        return httpx.Request(original.method, self._url, headers=self._headers, stream=httpx.ByteStream(body), extensions=original.extensions)
 
     def answered(self, response: httpx.Response, body: bytes) -> Message:
         if not (receipts := response.headers.pop(RECEIPTS_HEADER, None)):

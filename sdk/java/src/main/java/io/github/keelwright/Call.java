@@ -21,6 +21,8 @@ final class Call {
   private final Scope scope;
   private final String service;
   private final JsonNode begun;
+  private final String pathAndQuery;
+  private JsonNode next; // says where the next try goes
 
   Call(Scope scope, String service, String method, URI uri) {
     URI sent = URI.create(uri.toASCIIString());
@@ -29,10 +31,17 @@ final class Call {
     this.scope = scope;
     this.service = service;
     this.begun = scope.ask(Link.message("call").put("service", service).put("request", method + " " + path + query), service);
+    this.pathAndQuery = path + query;
+    this.next = begun;
+  }
+
+  /** Returns where the next try goes, which for a service with shards the agent may say. */
+  URI target(URI given) {
+    return next.has("host") ? URI.create(given.getScheme() + "://" + next.get("host").asText() + pathAndQuery) : given;
   }
 
   void addHeaders(BiConsumer<String, String> header) {
-    begun.path("headers").fields().forEachRemaining(field -> header.accept(field.getKey(), field.getValue().asText()));
+    (next.has("headers") ? next : begun).path("headers").fields().forEachRemaining(field -> header.accept(field.getKey(), field.getValue().asText()));
   }
 
   /** Fails unless a cut in a reply's body would have shown. Where it may be HTTP/2, which needs no chunks, the service's own count decides. */
@@ -52,8 +61,8 @@ final class Call {
 
   /** Reports a response with no receipts, or no response. It returns only if the request should be sent again. */
   void missed(String refusal, String detail) {
-    JsonNode reply = scope.ask(called().put("refusal", refusal).put("detail", KeelwrightException.shorten(detail)), service);
-    if (!reply.path("again").asBoolean()) {
+    next = scope.ask(called().put("refusal", refusal).put("detail", KeelwrightException.shorten(detail)), service);
+    if (!next.path("again").asBoolean()) {
       throw scope.fail(new CallException(service, Cause.FAILED, detail));
     }
   }

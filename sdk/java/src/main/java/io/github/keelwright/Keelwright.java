@@ -206,4 +206,12 @@ public final class Keelwright implements AutoCloseable {
     thread.setDaemon(true);
     return thread;
   }
+
+  /** Names the shard of a service that has a key. Use it wherever an {@link Op}, a step or an HTTP client names its service. */
+  public static String by(String service, String key) {
+    if (service == null || key == null || key.isEmpty()) {
+      throw new IllegalArgumentException("by needs the name of a service, and then a key that is not empty");
+    }
+    return service + "#" + key;
+  }
 }

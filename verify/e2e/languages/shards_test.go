@@ -1,0 +1,91 @@
+package languages
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// copying has the functions by which a schema's rows move. It works out a key's slot in SQL.
+const copying = `
+CREATE VIEW %[1]s.placed AS SELECT *, (get_byte(h, 0) << 2 | (get_byte(h, 1) >> 6)) + 1 AS slot FROM %[1]s.counts, sha256(convert_to(k, 'UTF8')) AS h;
+CREATE FUNCTION %[1]s.keelwright_read_slots(first int, last int) RETURNS TABLE (key text, data jsonb) LANGUAGE sql STABLE AS
+	'SELECT k, to_jsonb(n) FROM %[1]s.placed WHERE slot BETWEEN first AND last';
+CREATE FUNCTION %[1]s.keelwright_write_row(key text, data jsonb) RETURNS void LANGUAGE sql AS
+	'INSERT INTO %[1]s.counts VALUES (key, data::int)';
+CREATE FUNCTION %[1]s.keelwright_delete_slots(first int, last int) RETURNS void LANGUAGE sql AS
+	'DELETE FROM %[1]s.counts WHERE k IN (SELECT k FROM %[1]s.placed WHERE slot BETWEEN first AND last)'`
+
+func (w *world) command(args ...string) string {
+	w.Helper()
+	out, err := exec.CommandContext(w.Context(), w.binary, args...).CombinedOutput()
+	if err != nil {
+		w.Fatalf("keelwright %v: %v\n%s", args, err, out)
+	}
+	return string(out)
+}
+
+func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
+	t.Setenv("KEELWRIGHT_SHARDED", "1")
+	w := newShardedWorld(t, 2)
+	var keys [2]string // one for each shard
+	for i := 0; keys[0] == "" || keys[1] == ""; i++ {
+		key := fmt.Sprint("müller#", i)
+		keys[(keelwright.Slot(key)-1)/(shard.Slots/2)] = key
+	}
+	// Each client adds to the next language's rows in four ways. In the last, that one calls the third language too.
+	const added = 5
+	addAll := func(round string) {
+		for i, client := range languages[1:] {
+			next, third := languages[1+(i+1)%3], languages[1+(i+2)%3]
+			for _, k := range keys {
+				add := action{Do: "add", Text: k}
+				call := func(service string, script ...action) action {
+					return action{Do: "call", Service: service + "#" + k, URL: w.url(service, "/script"), Script: encode(script)}
+				}
+				ops := []op{{next + "#" + k, encode([]action{add})}}
+				for _, o := range []order{
+					{Op: "run", Script: encode([]action{call(next, add, call(third, add))})},
+					{Op: "commit", Ops: ops},
+					{Op: "exec", Ops: ops, Key: &key{next, round + k}},
+					{Op: "run", Script: encode([]action{{Do: "step", Service: ops[0].Service, Script: ops[0].Payload}})},
+				} {
+					w.eventually(client+" commits "+encode(o), func() bool {
+						a := w.ask(client, o)
+						if a.Error.Kind != "" {
+							t.Log(a.Error)
+						}
+						return a.Error.Kind == ""
+					})
+				}
+			}
+		}
+	}
+
+	addAll("before")
+	mover := w.cluster.Join("mover.toml")
+	w.command("issue", "client", shard.Mover, "--any-service", "--authority", w.cluster.Join("authority.toml"), "--out", mover)
+	for _, language := range languages[1:] {
+		_, err := w.db.Exec(fmt.Sprintf(copying, language) + ";" + fmt.Sprintf(copying, schemaOf(shard.Name(language, 1))))
+		w.check(err)
+		w.command("shard", "add", shard.Name(language, 1), "--profile", mover)
+		if status := w.command("shard", "status", language, "--profile", w.cluster.Client()); strings.Count(status, " 512 ") != 2 {
+			t.Errorf("the shards do not have half each:\n%s", status)
+		}
+	}
+	addAll("after")
+
+	w.settle()
+	for _, name := range w.services() {
+		_, n := shard.Split(name)
+		var got string
+		w.check(w.db.QueryRow(fmt.Sprintf(`SELECT coalesce(string_agg(k || ' ' || n, ', '), '') FROM %s.counts`, schemaOf(name))).Scan(&got))
+		if want := fmt.Sprint(keys[n], " ", 2*added); got != want {
+			t.Errorf("%s has the rows %q, and should have %q", name, got, want)
+		}
+	}
+}
