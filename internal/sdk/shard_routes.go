@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -30,6 +31,8 @@ type route struct {
 	mu       sync.Mutex
 	readings map[int]*reading // the latest of each shard
 	search   *reading         // the latest of them all
+
+	asked [shard.MaxShards]atomic.Bool // by Locate, whether or not it answered
 }
 
 // A reading is one question for a table, which all who want the answer share.
@@ -142,11 +145,11 @@ func (c *Client) search(r *route, service string, maxAge time.Duration) *reading
 func (c *Client) Locate(ctx context.Context, service string, slot shard.Slot) int {
 	r := c.Routes.of(service)
 	owner := r.Owner(slot)
-	for asked := -1; owner != asked && ctx.Err() == nil; owner = r.Owner(slot) {
-		asked = owner
+	for ; !r.asked[owner].Load() && ctx.Err() == nil; owner = r.Owner(slot) {
 		if _, err := c.read(r, service, owner, protocol.Never).wait(ctx); err != nil && err != ErrNotSharded {
 			_, _ = c.search(r, service, protocol.Never).wait(ctx) // a wrong shard redirects, so a failure costs only time
 		}
+		r.asked[owner].Store(true)
 	}
 	return owner
 }

@@ -45,18 +45,18 @@ func (s Survey) Mend() (Task, bool) {
 // Mending returns the order that mends one slot in one store, given every shard's entry, or the zero Head.
 func Mending(entries []Entry, shard int) Head {
 	var latest Entry
-	var doubted, receiving bool
-	for _, e := range entries {
+	var otherReceives bool
+	for i, e := range entries {
 		if e.Generation > latest.Generation {
 			latest = e
 		}
-		doubted, receiving = doubted || e.Doubt, receiving || e.Phase == Receiving
+		otherReceives = otherReceives || i != shard && e.Phase == Receiving
 	}
-	switch own := entries[shard]; {
-	case own.Generation < latest.Generation && (own.Doubt || int(latest.Owner) == shard):
-	case doubted && own.Phase == Receiving:
+	own := entries[shard]
+	switch wrong := own.Doubt || own.Generation < latest.Generation && int(latest.Owner) == shard; {
+	case !wrong && own.Phase == Receiving:
 		return Head{Op: Disown}
-	case !own.Doubt || receiving: // a shard that seems only to be receiving may hold a switch that has committed
+	case !wrong || otherReceives: // a shard that seems only to be receiving may hold a switch that has committed
 		return Head{}
 	}
 	return Head{Op: Settle, Generation: latest.Generation, Owner: latest.Owner}

@@ -55,10 +55,11 @@ CREATE FUNCTION keelwright_delete_slots(first int, last int) RETURNS void LANGUA
 	'DELETE FROM deposits WHERE slot BETWEEN first AND last'`
 
 type sqlBranch struct {
-	t    *testing.T
-	kind localdb.Kind
-	dsn  string
-	db   *sql.DB
+	t      *testing.T
+	kind   localdb.Kind
+	dsn    string
+	db     *sql.DB
+	server *localdb.Server
 }
 
 // onServer gives each shard a database of its own, on one server.
@@ -74,7 +75,7 @@ func onServer(kind localdb.Kind) func(*testing.T) branch {
 		databases++
 		name := fmt.Sprint("shard", databases)
 		check(server.Create(name))
-		b := sqlBranch{t, kind, server.DSN(name), must(server.Open(name))}
+		b := sqlBranch{t, kind, server.DSN(name), must(server.Open(name)), server}
 		t.Cleanup(func() { check(b.db.Close()) })
 		if kind == localdb.Postgres {
 			must(b.db.Exec(postgresSchema))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"database/sql"
 	"errors"
 	"fmt"
 	"os"
@@ -160,38 +161,45 @@ func (s slowCommit) Commit(ctx context.Context, part keelwright.Part) error {
 	return s.WorkStore.Commit(ctx, part)
 }
 
-func TestAMoveWaitsForAHeldPart(t *testing.T) {
-	t.Parallel()
-	for name, newBranch := range map[string]func(*testing.T) branch{"embedded": newEmbedded, "postgres": onServer(localdb.Postgres), "mariadb": onServer(localdb.MariaDB)} {
-		t.Run(name, func(t *testing.T) {
-			b := newBank(t, newBranch).split(2)
-			check(b.served[0].Close())
-			var slow atomic.Pointer[keelwright.ID]
-			b.start(0, slowCommit{b.stores[0].(keelwright.WorkStore), b.stores[0].(shard.Store), &slow}, keelwright.WithShards(1))
-			b.audit()
-			customer := "c"
-			for i := 0; keelwright.Slot(customer) != shard.Slots; i++ { // the first to move
-				customer = fmt.Sprint("c", i)
-			}
-			c := b.dial("desk", keelwright.WithTrace(keelwright.Trace{Submit: func(_ context.Context, id keelwright.ID, _ []keelwright.Op) { slow.Store(&id) }}))
-			must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(customer+"/held")) }))
+func TestAMoveWaitsForAHeldPart(t *testing.T) { holdAndMove(t, newEmbedded) }
 
-			ctx, cancel := context.WithCancel(b.ctx())
-			defer cancel()
-			m, release := b.mover(), sync.OnceFunc(func() { slow.Store(nil) })
-			m.Report = func(format string, _ ...any) {
-				if moved := strings.HasPrefix(format, "moved"); moved && slow.Load() != nil {
-					t.Error("the slot moved while a part held it")
-				} else if moved {
-					cancel()
-				}
-				release()
-			}
-			b.wantError(m.Spread(ctx, 2), "run the command again")
-			check(b.mover().Repair(b.ctx(), 2)) // which deletes the source's rows
-			b.audit(customer + "/held")
-		})
+func TestInPostgresAMoveWaitsForAHeldPart(t *testing.T) { holdAndMove(t, onServer(localdb.Postgres)) }
+
+func TestInMariaDBAMoveWaitsForAHeldPart(t *testing.T) { holdAndMove(t, onServer(localdb.MariaDB)) }
+
+// holdAndMove also restarts a database server, which in MariaDB frees the rows that a held part has only read.
+func holdAndMove(t *testing.T, newBranch func(*testing.T) branch) {
+	b := newBank(t, newBranch).split(2)
+	check(b.served[0].Close())
+	var slow atomic.Pointer[keelwright.ID]
+	b.start(0, slowCommit{b.stores[0].(keelwright.WorkStore), b.stores[0].(shard.Store), &slow}, keelwright.WithShards(1))
+	b.audit()
+	customer := "c"
+	for i := 0; keelwright.Slot(customer) != shard.Slots; i++ { // the first to move
+		customer = fmt.Sprint("c", i)
 	}
+	c := b.dial("desk", keelwright.WithTrace(keelwright.Trace{Submit: func(_ context.Context, id keelwright.ID, _ []keelwright.Op) { slow.Store(&id) }}))
+	must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(customer+"/held")) }))
+	if branch, ok := b.branches[0].(sqlBranch); ok {
+		branch.server.Kill()
+		check(branch.server.Start())
+	}
+
+	ctx, cancel := context.WithCancel(b.ctx())
+	defer cancel()
+	m, release := b.mover(), sync.OnceFunc(func() { slow.Store(nil) })
+	m.Report = func(format string, args ...any) {
+		if moved := strings.HasPrefix(format, "moved"); moved && slow.Load() != nil {
+			t.Error("the slot moved while a part held it")
+		} else if moved {
+			cancel()
+		} else if strings.Contains(fmt.Sprint(args...), "has not ended") {
+			release()
+		}
+	}
+	b.wantError(m.Spread(ctx, 2), "run the command again")
+	check(b.mover().Repair(b.ctx(), 2)) // which deletes the source's rows
+	b.audit(customer + "/held")
 }
 
 func TestARestoredShardCannotServeASlotThatItGaveUp(t *testing.T) {
@@ -231,8 +239,13 @@ func TestTwoShardsCannotShareAStore(t *testing.T) {
 
 func TestAWrongCopyFunctionStopsTheMoveAndLosesNothing(t *testing.T) {
 	b := newBank(t, onServer(localdb.Postgres)).split(2)
-	must(b.branches[0].(sqlBranch).db.Exec(`INSERT INTO deposits SELECT 'c/' || i, 1024, 1 FROM generate_series(1, 1200) i`))
-	target := b.branches[1].(sqlBranch).db
+	source, target := b.branches[0].(sqlBranch).db, b.branches[1].(sqlBranch).db
+	for _, db := range []*sql.DB{source, target} {
+		must(db.Exec(`DROP FUNCTION keelwright_read_slots, keelwright_write_row, keelwright_delete_slots`))
+		must(db.Exec(string(must(os.ReadFile("../../../examples/shards/schema.sql")))))
+	}
+	must(source.Exec(`INSERT INTO accounts VALUES ($1, 0), ($2, 0)`, customerIn(true), customerIn(false)))
+	must(source.Exec(`INSERT INTO invoices (customer, amount) SELECT customer, 1 FROM accounts, generate_series(1, 1200)`))
 	must(target.Exec(`ALTER FUNCTION keelwright_write_row RENAME TO good`))
 	b.wantError(b.mover().Spread(b.ctx(), 2), "keelwright_write_row(text, jsonb) does not exist")
 	must(target.Exec(`CREATE FUNCTION keelwright_write_row(text, jsonb) RETURNS void LANGUAGE sql AS ''`))
@@ -240,7 +253,11 @@ func TestAWrongCopyFunctionStopsTheMoveAndLosesNothing(t *testing.T) {
 
 	must(target.Exec(`DROP FUNCTION keelwright_write_row; ALTER FUNCTION good RENAME TO keelwright_write_row`))
 	check(b.mover().Spread(b.ctx(), 2))
-	if from, to := len(b.branches[0].rows()), len(b.branches[1].rows()); from != 0 || to != 1200 {
-		t.Errorf("of 1200 rows, the source has %d and the target %d", from, to)
+	for db, customer := range map[*sql.DB]string{source: customerIn(false), target: customerIn(true)} {
+		var all, own int
+		check(db.QueryRow(`SELECT count(*), count(*) FILTER (WHERE customer = $1) FROM invoices`, customer).Scan(&all, &own))
+		if all != 1200 || own != all {
+			t.Errorf("the shard of %s has %d invoices, and %d are that customer's", customer, all, own)
+		}
 	}
 }

@@ -11,7 +11,11 @@
 // services would only be further reasons to abort.
 package steps
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/keelwright/keelwright/verify/model/search"
+)
 
 const (
 	calls    = 2
@@ -218,9 +222,7 @@ func (m Model) transactionSteps(s *state, i int, step stepFunc) {
 
 // A Result is what exploring a model found.
 type Result struct {
-	States    int
-	Violation string   // empty if every state keeps the promises
-	Trace     []string // a shortest way to the violation
+	search.Result
 
 	// Whether these can happen at all. A model that does nothing is safe too.
 	Applies, FindsKeyFree bool
@@ -228,26 +230,14 @@ type Result struct {
 
 // Explore checks every reachable state, breadth first, and stops at the first that breaks a promise.
 func (m Model) Explore() (r Result) {
-	type edge struct {
-		from  int
-		label string
-	}
-	queue, edges, seen := []state{{}}, []edge{{}}, map[state]bool{{}: true}
-	for at := 0; at < len(queue); at++ {
-		s := queue[at]
-		r.States, r.Applies, r.FindsKeyFree = len(queue), r.Applies || s.applied != 0, r.FindsKeyFree || s.toldFree
-		if r.Violation = m.violation(&s); r.Violation != "" {
-			for i := at; i > 0; i = edges[i].from {
-				r.Trace = append([]string{edges[i].label}, r.Trace...)
-			}
-			return r
-		}
-		m.steps(&s, func(label string, change func(*state)) {
-			next := s
-			if change(&next); !seen[next] {
-				seen[next], queue, edges = true, append(queue, next), append(edges, edge{at, label})
-			}
+	steps := func(s *state, do func(string, func(*state) bool)) {
+		m.steps(s, func(label string, change func(*state)) {
+			do(label, func(next *state) bool { change(next); return true })
 		})
 	}
+	r.Result = search.BreadthFirst(state{}, steps, func(s *state) string {
+		r.Applies, r.FindsKeyFree = r.Applies || s.applied != 0, r.FindsKeyFree || s.toldFree
+		return m.violation(s)
+	})
 	return r
 }

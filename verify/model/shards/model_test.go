@@ -1,0 +1,44 @@
+package shards
+
+import (
+	"flag"
+	"strings"
+	"testing"
+)
+
+var movesFlag = flag.Int("moves", 2, "how many moves there may be beside a restore, up to 3")
+
+func TestTheRulesKeepThePromises(t *testing.T) {
+	for _, m := range []Model{{Moves: 2}, {Moves: *movesFlag, Restore: true}} {
+		r := m.Explore()
+		if t.Logf("%d states", r.States); r.Violation != "" {
+			t.Fatalf("%s:\n%s", r.Violation, strings.Join(r.Trace, "\n"))
+		}
+		if !m.Restore && !r.MovesBack || m.Restore && !r.Repairs {
+			t.Errorf("the model does too little: %+v", r)
+		}
+	}
+}
+
+func TestEveryRuleIsNeeded(t *testing.T) {
+	for name, c := range map[string]struct {
+		model Model
+		want  string
+	}{
+		"no fence":                      {Model{Moves: 1, NoFence: true}, "the owner lacks a commit"},
+		"no drain":                      {Model{Moves: 1, NoDrain: true}, "the owner lacks a commit"},
+		"keys that stay behind":         {Model{Moves: 1, NoKeys: true}, "a key has committed twice"},
+		"a switch without positions":    {Model{Moves: 2, NoPositions: true}, "the owner lacks a commit"},
+		"a switch in two transactions":  {Model{Moves: 1, SplitSwitch: true}, "two shards serve the slot"},
+		"a reopening past the lock":     {Model{Moves: 1, ReopenUnlocked: true}, "two shards serve the slot"},
+		"a restored shard that is sure": {Model{Moves: 1, Restore: true, NoDoubt: true}, "two shards serve the slot"},
+		"a repair during a copy":        {Model{Moves: 1, Restore: true, RepairDuringCopy: true}, "two shards serve the slot"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := c.model.Explore()
+			if t.Logf("%s:\n%s", r.Violation, strings.Join(r.Trace, "\n")); r.Violation != c.want {
+				t.Errorf("want %q", c.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,25 @@
+package main
+
+const shard = "internal/shard"
+
+// shardBugs break the rules by which slots move. The model of shards breaks each of them too, by a switch of its own.
+var shardBugs = []bug{
+	{"closed-slot-takes-work", "A shard takes work for a slot that is being copied.", []edit{
+		{shard, "case r.Phase != Open:", "case !r.Phase.Owned():"},
+	}},
+	{"slot-not-drained", "The embedded store copies a slot while a part holds it.", []edit{
+		{store, "useKeys[slots.First:slots.Last+1]", "nil"},
+	}},
+	{"keys-stay-behind", "A slot moves without its idempotency keys.", []edit{
+		{sdk, "return !movesWithSlot(c)", "return true"},
+	}},
+	{"switch-of-another-move", "A shard takes the orders of a move that has been given up.", []edit{
+		{shard, "return r.Phase == p && r.Move == o.Move && r.Position == o.Position", "return r.Phase == p"},
+	}},
+	{"reopened-after-switch", "A slot that has been given away can be reopened.", []edit{
+		{shard, "ok = r.Phase.Owned() && r.Move == o.Move", "ok = r.Move == o.Move"},
+	}},
+	{"restored-shard-serves", "A restored shard serves the slots that its backup had.", []edit{
+		{shard, "return r.Phase.Owned() && r.Tenure != s.Tenure", "return false"},
+	}},
+}
