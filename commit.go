@@ -26,7 +26,7 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 		return ID{}, noTurn()
 	}
 	if slots := slotsOf(ops); slots != nil {
-		done, err := c.tryUntilDone(ctx, &plan{ops: own, slots: slots, noResults: true})
+		done, err := c.carryOut(ctx, plan{ops: own, slots: slots, noResults: true}, nil)
 		return done.ID, err
 	}
 	c.conn.Retries.Earn()

@@ -189,7 +189,7 @@ func TestDrawnScenariosKeepToTheFaultModel(t *testing.T) {
 		}
 	}
 	for action := range grammar {
-		if !seen[action] && action != AddGroup && action != RemoveGroup {
+		if !seen[action] && action != AddGroup && action != RemoveGroup && action != AddShard {
 			t.Errorf("%s is never drawn", action)
 		}
 	}
@@ -297,7 +297,7 @@ func FuzzParse(f *testing.F) {
 			served = append(served, p.Services...)
 		}
 		slices.Sort(served)
-		if len(served) != s.Cluster.Services*s.Cluster.Replicas || len(slices.Compact(served)) != s.Cluster.Services {
+		if stores := s.Cluster.Services + s.ShardedServices()*(s.MostShards()-1); len(served) != stores*s.Cluster.Replicas || len(slices.Compact(served)) != stores {
 			t.Errorf("the processes do not serve each of %d services once for each replica", s.Cluster.Services)
 		}
 		if !reflect.DeepEqual(plan, s.Plan()) {
