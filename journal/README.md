@@ -115,6 +115,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [sql-failover](sql-failover.md): Failing over to a synchronous standby loses nothing.
 - [handler-commits](handler-commits.md): A handler cannot commit its own transaction.
 - [hot-rows](hot-rows.md): Queueing for hot rows in the client, and taking a retry's locks in order.
+- [key-retention](key-retention.md): Keeping idempotency keys and results for a day, and receipts for an hour.
 - [row-locks](row-locks.md): How long a statement waits for a row.
 - [sql-round-trips](sql-round-trips.md): Fewer round trips, and the limit of one PostgreSQL server.
 - [sql-rate](sql-rate.md): Where the PostgreSQL store's time goes.

@@ -41,9 +41,21 @@ A watcher that rests for eight times its look showed no gain by itself: 247 agai
 
 One run each of `hot-keys`, `overload` and `slow-participant`, scaled down to 1,500 a second, showed no cost.
 
+## Many clients that overload a store together
+
+Each client's bound needs a few conflicts of its own. With sixteen clients the store collapsed first: 523 parts were prepared, for 1.4 s each, while their transactions' other parts queued for connections behind waiters for rows.
+So a wait for a connection now counts as a conflict, if it lasts twice a wait for a row, and at least three prepares and one in twenty have met conflicts meanwhile. That drains the queue, and tells every client at once. Only `store/postgres` does this.
+
+These are single runs of `-skew .99 -clients 16 -rate x4/900/900 commit`, of 2 or 3 s each, on five cores of a busy machine. They are commits a second.
+
+| | four callers | the first overload | the second |
+| --- | --: | --: | --: |
+| before | 274 | 98 | |
+| The watcher reads the table of locks only for a wait that may be overdue. | 288 | 93 | 231 |
+| **And a long wait for a connection is a conflict.** | 299 | 380 | 260 |
+
 ## What is left
 
-- Sixteen clients that together offer 600 a second committed 94, before ordering. Each has too few tries in flight for its own bound to matter soon.
-- Sixteen clients whose steps take the same rows in random orders fail 88%. Those are true deadlocks.
+- Sixteen clients whose steps take the same rows in random orders fail 40 to 88%. Those are true deadlocks. With pauses 25 times as long before a retry, 31% failed, and still only 2 a second committed, so that was not kept.
 - Recovery within a second is shown only in the model (`TestTwiceTheLoadOnHotRowsCostsOnlyTheExcess`).
 - A coordinator of `28b0bb78` does not ask in order, so during an upgrade a deadlock of two retries can last 400 ms.
