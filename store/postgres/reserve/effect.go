@@ -107,16 +107,41 @@ func (e *effect) Reshaped() string {
 	return fmt.Sprintf("NOT %s <@ %s", shapeOf(e.regclass()), literals(e.table.shape))
 }
 
-// MayResist is a condition that holds if a trigger, a rule, a policy or the role's privileges could keep a take or a claim from being undone.
-func (e *effect) MayResist() string {
-	events, privilege := onInsertOrDelete, "DELETE"
-	if e.Kind == "take" {
-		events, privilege = onUpdate, "UPDATE"
+// IsOrdinary is a condition that holds if the table has no partitions, and nothing for which a batch must take more care than it did at Open.
+// It may rest only on what is in the definitions of the tables that [effect.Ordinary] names.
+func (e *effect) IsOrdinary() string {
+	conditions := []string{"pg_partition_root(" + e.regclass() + ") IS NULL", "NOT (" + e.Reshaped() + ")"}
+	if e.Adders != nil {
+		conditions = append(conditions, "NOT EXISTS (SELECT "+e.LooseKeys()+")")
 	}
-	return fmt.Sprintf(`NOT has_table_privilege(%[1]s, '%[2]s') OR EXISTS (SELECT FROM %[3]s AS tree
+	if e.Pin != nil {
+		conditions = append(conditions, "NOT "+e.MayResist(), fmt.Sprintf("EXISTS (SELECT FROM pg_trigger WHERE tgrelid = %s AND tgname = '%s_all')", e.regclass(), e.Pin.Name))
+	}
+	for _, adder := range e.Adders {
+		conditions = append(conditions, "pg_partition_root("+adder.regclass()+") IS NULL")
+	}
+	return strings.Join(conditions, " AND ")
+}
+
+// Ordinary is an expression that costs a batch nothing, and is null unless [effect.IsOrdinary] holds. See batch.sql.
+func (e *effect) Ordinary() string {
+	tables := e.regclass()
+	for _, adder := range e.Adders {
+		tables += ", " + adder.regclass()
+	}
+	return fmt.Sprintf("keelwright_ordinary_%s(%s, %s)", hashMark, literal(e.Name), tables)
+}
+
+// MayResist is a condition that holds if a trigger, a rule or a policy could keep a take or a claim from being undone.
+func (e *effect) MayResist() string {
+	events := onInsertOrDelete
+	if e.Kind == "take" {
+		events = onUpdate
+	}
+	return fmt.Sprintf(`EXISTS (SELECT FROM %s AS tree
 		WHERE EXISTS (SELECT FROM pg_class c WHERE c.oid = tree.relid AND (relhasrules OR relrowsecurity) OFFSET 0)
-		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tree.relid AND %[5]s AND tgtype & %[4]d <> 0 OFFSET 0))`,
-		e.regclass(), privilege, treeOf(e.regclass()), events, applicationTrigger)
+		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tree.relid AND %s AND tgtype & %d <> 0 OFFSET 0))`,
+		treeOf(e.regclass()), applicationTrigger, events)
 }
 
 // Follows is a condition that holds if some part, whose effects are given as SQL, has an earlier one that may make or free a row of this one's.

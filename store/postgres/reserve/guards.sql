@@ -163,10 +163,10 @@ BEGIN
 END;
 {{- end}}
 
-{{/* A pin lets through an abort's own DELETE, and the batches of the earlier release, which do not say which statement that is. */}}
+{{/* A pin lets through the store's own statements, and the batches of the earlier release, which do not say which those are. */}}
 {{- define "unless meant" -}}
 {{- if .IsPin -}}
-WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.undoing', true) = {{literal .Effect.Scope}}
+WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.changing', true) = {{literal .Effect.Scope}}
 	OR current_setting('keelwright.batch_of', true) = {{literal .Schema}} AND coalesce(current_setting('keelwright.part', true), '') = '') IS NOT TRUE)
 {{- else -}}
 WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(coalesce(current_setting('keelwright.adjusting', true), '')) NOT IN ('on', 'true'))
