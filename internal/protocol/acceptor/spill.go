@@ -52,6 +52,7 @@ func (lg *ledger) writeClosed(m protocol.Closed) {
 	}
 	lg.awaitSync(lg.series[m.Epoch.Series], protocol.Only(m.Epoch.Number))
 	if wasSpilled {
+		lg.closer.backlog.Spend(lg.now, lg.closer.backlogRate(), len(m.List.Committed))
 		lg.log.onceSynced(func() { lg.storage.DropSpilled(m.Epoch) })
 	}
 }
