@@ -39,7 +39,7 @@ type Detacher struct {
 }
 
 // Detach returns a message that another thread can encode while the machine goes on. Those of the commit path,
-// and lists, refer only to memory that never changes again. Any other may refer to live state, so it is copied.
+// lists, and what every service is sent now and then, refer only to memory that never changes again. Any other may refer to live state, so it is copied.
 //
 // It returns nil for a message that cannot be read back, which no peer would have accepted either. Some
 // quote what a peer has sent, so that must not stop the process.
@@ -47,7 +47,8 @@ func (n *Detacher) Detach(m protocol.Message) (detached protocol.Message) {
 	switch m.(type) {
 	case protocol.Prepare, protocol.Phase2a, protocol.Phase2b, protocol.Decision, protocol.Refusal,
 		protocol.Gather, protocol.Accepted, protocol.Request, protocol.Response,
-		protocol.Notice, protocol.Close1b, protocol.Close2a, protocol.Closed:
+		protocol.Notice, protocol.Close1b, protocol.Close2a, protocol.Closed,
+		protocol.Board, protocol.Floors, protocol.Cover, protocol.Commits, protocol.Position:
 		return m
 	}
 	n.encoder.Add(m)

@@ -285,9 +285,9 @@ func produce(m protocol.Message) []output {
 
 func TestAMessageThatWaitsForTheLinkDoesNotChangeWithTheMachine(t *testing.T) {
 	floors := []protocol.Epoch{{Series: 1, Number: 5}}
-	waiting := produce(protocol.Floors{Below: floors})
+	waiting := produce(protocol.Settled{Below: floors})
 	floors[0].Number++
-	if got := waiting[0].message.(protocol.Floors).Below[0].Number; got != 5 {
+	if got := waiting[0].message.(protocol.Settled).Below[0].Number; got != 5 {
 		t.Errorf("the message says %d, and said 5 when it was sent", got)
 	}
 }

@@ -46,7 +46,12 @@ func (st *state) every(interval time.Duration, f func() error) error {
 	}
 }
 
-func (st *state) checkpoint() error {
+func (st *state) checkpoint() (err error) {
+	for more := true; more; {
+		if more, err = inTurn(context.Background(), st, func(now time.Duration, b *Incarnation) bool { return b.Acceptor.BeginCheckpoint(now) }); err != nil {
+			return err
+		}
+	}
 	keepFrom, err := inTurn(context.Background(), st, func(now time.Duration, b *Incarnation) uint64 { return b.Acceptor.Checkpoint(now) })
 	if err != nil {
 		return err

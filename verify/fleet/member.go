@@ -75,11 +75,19 @@ func (m *member) start() {
 	}
 	m.begin(boot.Node, m)
 	m.every(100*ms, func() { must(boot.Log.Maintain()) })
-	m.every(5*time.Second, func() {
-		var keepFrom uint64
-		w.tally.checkpoints = append(w.tally.checkpoints, m.timed(func() { keepFrom = m.Checkpoint(m.clock()) }))
-		must(boot.Trim(keepFrom))
-	})
+	m.every(5*time.Second, m.checkpoint)
+}
+
+func (m *member) checkpoint() {
+	part := func(f func()) { m.w.tally.checkpoints = append(m.w.tally.checkpoints, m.timed(f)) }
+	var more bool
+	if part(func() { more = m.BeginCheckpoint(m.clock()) }); more {
+		m.later(m.cpu.stalled+pollInterval, m.checkpoint)
+		return
+	}
+	var keepFrom uint64
+	part(func() { keepFrom = m.Checkpoint(m.clock()) })
+	must(m.boot.Trim(keepFrom))
 }
 
 func (m *member) every(interval time.Duration, f func()) {

@@ -76,7 +76,7 @@ func (t tally) String() string {
 	seconds, ticks := t.length.Seconds()*float64(t.acceptors), slices.Collect(maps.Values(t.ticks))
 	line("an acceptor: %.3f cores for its link, whose longest turn took %v, and at most %.3f for its state machine",
 		t.link.Seconds()/seconds, t.longestTurn, slices.Max(t.machines[:]).Seconds()/t.length.Seconds())
-	line("a second's longest tick: %v at the median and %v at most; a checkpoint: %v and %v",
+	line("a second's longest tick: %v at the median and %v at most; a part of a checkpoint: %v and %v",
 		quantile(ticks, 0.5), quantile(ticks, 1), quantile(t.checkpoints, 0.5), quantile(t.checkpoints, 1))
 	var rates []string
 	for _, kind := range slices.SortedFunc(maps.Keys(t.messages), func(x, y reflect.Type) int { return cmp.Compare(t.messages[y], t.messages[x]) }) {

@@ -74,9 +74,13 @@ func (pr *pruner) sendFloors() {
 	round := min(floorsInterval*time.Duration(1+groups/2), longestRound)
 	turns := int(round / maintenanceInterval)
 	pr.floorsTurn = (pr.floorsTurn + 1) % turns
+	if pr.floorsTurn >= len(pr.peers.subscribers) {
+		return
+	}
+	all := pr.floors()
 	for i := pr.floorsTurn; i < len(pr.peers.subscribers); i += turns {
 		if s := pr.peers.subscribers[i]; s.Role == protocol.RoleParticipant {
-			if floors := pr.floorsFor(s); len(floors.Below) > 0 {
+			if floors := pr.floorsFor(s, all); len(floors.Below) > 0 {
 				pr.net.Send(s.peer, floors)
 			}
 		}

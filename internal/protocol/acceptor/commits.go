@@ -77,13 +77,21 @@ func (bd *binder) cover(service string, position uint64, doubted protocol.Epochs
 	}
 }
 
+// listedUpTo returns the services that have a commit up to a position, in a reproducible order.
+func (bd *binder) listedUpTo(position uint64) (names []string) {
+	for name, commits := range bd.commits {
+		if oldest, any := commits.Oldest(); any && oldest <= position {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // copyCommitsForward ends a checkpoint.
 func (bd *binder) copyCommitsForward(keepFrom uint64) {
-	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
-		if _, bound := bd.bindings[name]; !bound {
-			delete(bd.commits, name)
-			continue
-		}
+	maps.DeleteFunc(bd.commits, func(name string, _ *identity.Commits) bool { _, bound := bd.bindings[name]; return !bound })
+	for _, name := range bd.listedUpTo(keepFrom) {
 		bd.commits[name].CopyForward(name, keepFrom, func(record protocol.Request) uint64 {
 			bd.log.append(record)
 			return bd.log.written
@@ -160,8 +168,8 @@ func (bd *binder) remind(s *session, floors retention.Floors) {
 			asked = true
 		}
 		first, unknownUpTo = min(first, oldest), max(unknownUpTo, commits.Inherited)
-		for id := range commits.All() {
-			floors.Withhold(id.Epoch)
+		for _, epoch := range commits.OldestEpochs() {
+			floors.Withhold(epoch)
 		}
 	}
 	if !asked {

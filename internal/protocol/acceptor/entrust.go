@@ -3,7 +3,6 @@
 package acceptor
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -132,14 +131,7 @@ func anyID(protocol.ID) bool { return true }
 
 // records returns every store's commits up to a position, of those that are wanted.
 func (bd *binder) records(position uint64, wanted func(protocol.ID) bool) (records []protocol.Request) {
-	var names []string
-	for name, commits := range bd.commits {
-		if oldest, any := commits.Oldest(); any && oldest <= position {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	for _, name := range names {
+	for _, name := range bd.listedUpTo(position) {
 		if _, bound := bd.bindings[name]; bound {
 			records = append(records, bd.commits[name].Select(position, wanted).Records(name)...)
 		}
@@ -173,15 +165,14 @@ func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Member
 	return awaited
 }
 
-// reviewLists runs once a second. A list is bounded by refusing the service more work, and never by forgetting.
-func (bd *binder) reviewLists() {
-	for _, name := range slices.Sorted(maps.Keys(bd.commits)) {
-		if _, bound := bd.bindings[name]; bound {
-			bd.commits[name].Age()
-			bd.askToCover(name)
-			if svc := bd.peers.services[name]; svc != nil {
-				svc.uncovered = bd.commits[name].IsFull()
-			}
+// reviewList runs once a second. A list is bounded by refusing the service more work, and never by forgetting.
+func (bd *binder) reviewList(name string) {
+	commits := bd.commits[name]
+	if _, bound := bd.bindings[name]; bound && commits != nil {
+		commits.Age()
+		bd.askToCover(name)
+		if svc := bd.peers.services[name]; svc != nil {
+			svc.uncovered = commits.IsFull()
 		}
 	}
 }

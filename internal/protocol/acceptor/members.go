@@ -17,8 +17,10 @@ type peers struct {
 	incarnationsKnown uint64             // counts the incarnations that we have heard of
 	sessions          map[protocol.Peer]*session
 	subscribers       []*session                       // clients and participants, in a reproducible order
+	submitters        []*session                       // the clients among those
 	clients           map[protocol.ClientName]*session // those that have introduced themselves
 	services          map[string]*service
+	numbered          []*service                     // the same, by number
 	tagged            map[protocol.ServiceTag]string // the name of each service; empty if two have the same tag
 	majorityAt        protocol.Time                  // when we last reached a majority
 	path              votePath

@@ -17,6 +17,10 @@ type Commits struct {
 
 	entries []commit
 	seconds []uint64 // the position at the end of each in which there were commits, until a mark passes it
+
+	// The oldest epoch of each series among so many of the entries.
+	oldest  []protocol.Epoch
+	scanned int
 }
 
 type commit struct {
@@ -51,6 +55,19 @@ func (c *Commits) All() iter.Seq[protocol.ID] {
 	}
 }
 
+// OldestEpochs returns the oldest of each series. It is valid until the list changes.
+func (c *Commits) OldestEpochs() []protocol.Epoch {
+	for ; c.scanned < len(c.entries); c.scanned++ {
+		e := c.entries[c.scanned].id.Epoch
+		if i := slices.IndexFunc(c.oldest, func(o protocol.Epoch) bool { return o.Series == e.Series }); i < 0 {
+			c.oldest = append(c.oldest, e)
+		} else {
+			c.oldest[i].Number = min(c.oldest[i].Number, e.Number)
+		}
+	}
+	return c.oldest
+}
+
 // Len is how many there are.
 func (c *Commits) Len() int { return len(c.entries) }
 
@@ -72,6 +89,7 @@ func (c *Commits) Latest() uint64 {
 
 // Cover drops those up to a position, but for some epochs'.
 func (c *Commits) Cover(position uint64, except protocol.Epochs) {
+	c.oldest, c.scanned = c.oldest[:0], 0
 	c.seconds = slices.DeleteFunc(c.seconds, func(end uint64) bool { return end <= position })
 	c.entries = slices.DeleteFunc(c.entries, func(e commit) bool { return e.position <= position && (except == "" || !except.Has(e.id.Epoch)) })
 	if len(c.entries) == 0 && cap(c.entries) > keptRoom {
