@@ -10,7 +10,7 @@ var identityBugs = []bug{
 		{protocol, "bd.written <= bd.log.synced {", "true {"},
 	}},
 	{"bindings-trimmed", "A checkpoint leaves out which store has each name.", []edit{
-		{protocol, "bd.save(bd.all())", ""},
+		{protocol, "bd.save(bindings)", ""},
 	}},
 	{"every-group-offers", "Two groups can each give a name to a different store.", []edit{
 		{protocol, "m.Confirmed || bd.makesOffers()", "true"},
@@ -44,7 +44,7 @@ var identityBugs = []bug{
 		{protocol, "s.closedUnrestarted.Has(e.Number) || ", ""},
 	}},
 	{"marks-trimmed", "A checkpoint leaves out the stores' marks.", []edit{
-		{protocol, "bd.saveMarks(bd.allMarks())", ""},
+		{protocol, "bd.saveMarks(marks)", ""},
 	}},
 
 	// Only an operator lets a store go back in time.
@@ -109,7 +109,7 @@ var identityBugs = []bug{
 		{protocol, "|| !hasStores {", "|| !hasStores && false {"},
 	}},
 	{"floor-hides-a-loss", "A floor passes a commit that no mark covers.", []edit{
-		{protocol, "floors.Withhold(id.Epoch)", "_ = id"},
+		{protocol, "floors.Withhold(epoch)", "_ = epoch"},
 	}},
 	{"one-acceptor-gives-floors", "A floor is raised though one acceptor holds it back.", []edit{
 		{protocol, "given[len(given)-quorum.WideSize(len(given))]", "given[len(given)+1-quorum.WideSize(len(given))]"},
