@@ -46,6 +46,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [epochs](epochs.md): Outcomes are closed and forgotten in small batches.
 - [refusals](refusals.md): Only the client, which counts its copies, can know that a transaction was refused.
 - [groups](groups.md): Groups are added and retired with no second consensus.
+- [shards](shards.md): One service over many stores, and how slots move.
 - [steps](steps.md): Services do the work first, and an ordinary transaction then prepares it.
 - [splitting-the-core](splitting-the-core.md): The core is divided by what a mistake would cost.
 

@@ -5,9 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A Slot is a share of a service's keys. Slots are numbered from 1 to [Slots].
@@ -16,8 +17,8 @@ type Slot uint16
 const (
 	// Slots is how many there are. It is part of every shard's data, so it cannot change.
 	Slots = 1 << slotBits
-	// MaxShards leaves each shard enough slots for an even spread.
-	MaxShards = 256
+	// MaxShards bounds one service's shards.
+	MaxShards = protocol.MaxShards
 
 	slotBits = 10
 )
@@ -51,37 +52,14 @@ func (r Range) Has(s Slot) bool { return r.First <= s && s <= r.Last }
 
 func (r Range) String() string { return fmt.Sprintf("slots %d to %d", r.First, r.Last) }
 
-const infix = ".shard-"
+// Name is [protocol.ShardName].
+func Name(service string, shard int) string { return protocol.ShardName(service, shard) }
 
-// Name returns the name under which a shard is served. The first keeps the service's own, and so its store.
-func Name(service string, shard int) string {
-	if shard == 0 {
-		return service
-	}
-	return service + infix + strconv.Itoa(shard)
-}
+// Split is its inverse.
+func Split(name string) (service string, shard int) { return protocol.SplitShard(name) }
 
-// Split is the inverse of [Name].
-func Split(name string) (service string, shard int) {
-	if i := strings.LastIndex(name, infix); i > 0 {
-		digits := name[i+len(infix):]
-		if n, _ := strconv.Atoi(digits); n > 0 && n < MaxShards && digits[0] > '0' {
-			return name[:i], n
-		}
-	}
-	return name, 0
-}
-
-// Service returns the service that a shard belongs to. Any other name is returned as it is.
-func Service(name string) string {
-	service, _ := Split(name)
-	return service
-}
-
-// Covers reports whether a list of services has a name, or the service whose shard that is.
-func Covers(services []string, name string) bool {
-	return slices.Contains(services, name) || slices.Contains(services, Service(name))
-}
+// Service is [protocol.WholeService].
+func Service(name string) string { return protocol.WholeService(name) }
 
 // Among returns the name in a credential that is a service's, or one of its shards'.
 func Among(names []string, service string) (name string, ok bool) {

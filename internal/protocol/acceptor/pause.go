@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // While an operator has services paused, we admit no transaction for them, and count each commit of theirs that we accept
@@ -30,7 +29,7 @@ type pause struct {
 const maxPauses = 64
 
 func (p *pause) covers(name string) bool {
-	_, found := slices.BinarySearch(p.Services, shard.Service(name))
+	_, found := slices.BinarySearch(p.Services, protocol.WholeService(name))
 	return found
 }
 
