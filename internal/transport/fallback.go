@@ -114,7 +114,7 @@ func (s *session) follow(to netip.AddrPort) {
 // vouch says whether a session uses its connection, which only then is kept for long.
 func (s *session) vouch(uses bool) {
 	if OverTCP(s.addr) && s.dial == nil {
-		s.e.streams.vouch(s.addr, s.id, uses)
+		s.e.streams.vouch(s.addr, s.id, s.e.shard, uses)
 	}
 }
 

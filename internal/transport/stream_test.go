@@ -153,16 +153,38 @@ func TestADialerSaysWhyItCannotConnect(t *testing.T) {
 	s.awaitLog("refused")
 }
 
+// relay puts a proxy in the way of each connection that is dialled from now on, and returns the proxy's ends of them.
+func (s *site) relay() chan net.Conn {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	check(s, err)
+	s.Cleanup(func() { ln.Close() })
+	env, relays := transport.EnvFrom(s.ctx), make(chan net.Conn, 1000)
+	env.DialTCP = func(context.Context, netip.AddrPort) (net.Conn, error) { return net.Dial("tcp", ln.Addr().String()) }
+	s.ctx = transport.WithEnv(s.ctx, env)
+	go func() {
+		for in, err := ln.Accept(); err == nil; in, err = ln.Accept() {
+			if out, err := net.Dial("tcp", s.tcp.Addr().String()); err == nil {
+				context.AfterFunc(s.ctx, func() { in.Close(); out.Close() })
+				relays <- in
+				go io.Copy(in, out)
+				go io.Copy(out, in)
+			}
+		}
+	}()
+	return relays
+}
+
 func TestASessionOutlivesItsConnections(t *testing.T) {
 	const cuts, each = 4, 50
 	s := newSite(t, allUDP)
+	relays := s.relay()
 	client, peer, echoes := s.connect()
 	seen := map[byte]bool{}
 	for cut := range byte(cuts) {
 		for i := range byte(each) {
 			client.Do(func(time.Duration) { client.endpoint.Send(peer, append([]byte{cut*each + i}, make([]byte, 3000)...)) })
 		}
-		receive(t, "a connection", s.accepted).Close()
+		receive(t, "a connection", relays).Close()
 		for range each {
 			seen[receive(t, "an echo", echoes)] = true
 		}
@@ -172,36 +194,13 @@ func TestASessionOutlivesItsConnections(t *testing.T) {
 	}
 }
 
-// stalling is a connection that stays open and, once stalled, brings nothing, like one through a proxy that has hung.
-type stalling struct {
-	*net.TCPConn
-	stalled atomic.Bool
-}
-
-func (c *stalling) Read(b []byte) (int, error) {
-	for {
-		if n, err := c.TCPConn.Read(b); err != nil || !c.stalled.Load() {
-			return n, err
-		}
-	}
-}
-
 func TestAConnectionThatStallsIsReplaced(t *testing.T) {
 	s := newSite(t, allUDP)
-	var latest atomic.Pointer[stalling]
-	env := transport.EnvFrom(s.ctx)
-	dial := env.DialTCP
-	env.DialTCP = func(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
-		conn, err := dial(ctx, to)
-		if err != nil {
-			return nil, err
-		}
-		latest.Store(&stalling{TCPConn: conn.(*net.TCPConn)})
-		return latest.Load(), nil
-	}
-	s.ctx = transport.WithEnv(s.ctx, env)
+	relays := s.relay()
 	client, peer, echoes := s.connect()
-	latest.Load().stalled.Store(true)
+	for len(relays) > 0 {
+		_ = (<-relays).SetDeadline(time.Now()) // it stays open and passes nothing, like a proxy that has hung
+	}
 	for send := func(p transport.Peer) { client.Do(func(time.Duration) { client.endpoint.Send(p, []byte{1}) }) }; ; {
 		send(peer)
 		select {

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +23,7 @@ type streams struct {
 
 	mu       sync.RWMutex
 	byAddr   map[netip.AddrPort]*stream
-	failures map[netip.AddrPort]error // why the last connection to a listener brought nothing
+	failures map[netip.AddrPort]error // why the last connection to a listener ended
 	unproven []*stream                // accepted, and used by no session; oldest first
 	perHost  map[netip.Addr]int       // of those
 }
@@ -78,36 +77,34 @@ func (ss *streams) streamFor(p Packet) *stream {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if ss.byAddr[p.Addr] == nil {
-		ss.byAddr[p.Addr] = &stream{addr: p.Addr, dialed: true, unsent: []byte{StreamMark}, draining: true, credit: math.MaxInt64}
-		go ss.dial(ss.byAddr[p.Addr])
+		s := ss.add(p.Addr)
+		s.dialed, s.unsent, s.credit = true, []byte{StreamMark}, math.MaxInt64
+		go ss.dial(s)
 	}
 	return ss.byAddr[p.Addr]
 }
 
+func (ss *streams) add(addr netip.AddrPort) *stream {
+	s := &stream{port: ss.port, addr: addr, flushed: true}
+	s.ctx, s.end = context.WithCancelCause(ss.ctx)
+	ss.byAddr[addr] = s
+	return s
+}
+
 // dial makes one connection, and returns after its end.
 func (ss *streams) dial(s *stream) {
-	began, heard := time.Now(), false
-	ctx, cancel := context.WithTimeout(ss.ctx, streamIdle)
+	began, first := time.Now(), ss.port.loops[0].Load()
+	ctx, cancel := context.WithTimeout(s.ctx, streamIdle)
 	conn, err := ss.dialTCP(ctx, Plain(s.addr))
 	if cancel(); err == nil {
-		s.conn, s.writeNow = conn, immediateWriter(conn)
-		go s.drain()
-		heard, err = ss.serve(s)
+		err = s.serve(conn, first)
 	}
 	ss.mu.Lock()
-	switch {
-	case heard, conn != nil && errors.Is(err, os.ErrDeadlineExceeded):
-		delete(ss.failures, s.addr)
-	case conn == nil, err == errFraming:
-		ss.failures[s.addr] = err
-	default:
-		ss.failures[s.addr] = errHungUp
-	}
+	ss.failures[s.addr] = err
 	ss.mu.Unlock()
 
 	time.Sleep(minConnectGap - time.Since(began))
-	if ss.forget(s); heard {
-		first := ss.port.loops[0].Load()
+	if ss.forget(s); s.heardAt.Load() != 0 {
 		first.Do(func(time.Duration) { first.endpoint.reconnect(s.addr) })
 	}
 }
@@ -119,27 +116,21 @@ func (ss *streams) failure(addr netip.AddrPort) error {
 	return cmp.Or(ss.failures[addr], errNoAnswer)
 }
 
-func (ss *streams) serve(s *stream) (heard bool, err error) {
-	defer s.conn.Close()
-	defer context.AfterFunc(ss.ctx, func() { s.conn.Close() })()
-	return s.read(ss.port)
-}
-
 // Adopt gives a listener's Port a TCP connection from which [StreamMark] has been read. If there is no room,
 // it closes the connection and reports false.
 func (l *Loop) Adopt(conn net.Conn) bool {
-	ss := l.endpoint.streams
-	s := &stream{addr: tcpAddr(conn.RemoteAddr().(*net.TCPAddr).AddrPort()), conn: conn, writeNow: immediateWriter(conn)}
+	ss, addr := l.endpoint.streams, tcpAddr(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if ss.byAddr[s.addr] != nil || len(ss.byAddr) >= maxStreams() || !ss.makeRoom(s.addr.Addr()) {
+	if ss.byAddr[addr] != nil || len(ss.byAddr) >= maxStreams() || !ss.makeRoom(addr.Addr()) {
 		conn.Close()
 		return false
 	}
-	ss.byAddr[s.addr] = s
+	// Strangers are kept away from the first shard, which has the other acceptors.
+	s, last := ss.add(addr), ss.port.loops[ss.port.Shards()-1].Load()
 	ss.list(s)
 	go func() {
-		_, _ = ss.serve(s) // it is for the dialer to connect again, and to say why it cannot
+		_ = s.serve(conn, last) // it is for the dialer to connect again, and to say why it cannot
 		ss.forget(s)
 	}()
 	return true
@@ -154,7 +145,7 @@ func (ss *streams) makeRoom(host netip.Addr) bool {
 	enough := 2 * (ss.perHost[host] + 1)
 	i := slices.IndexFunc(ss.unproven, func(s *stream) bool { return ss.perHost[s.addr.Addr()] >= enough })
 	if i >= 0 {
-		ss.unproven[i].conn.Close()
+		ss.unproven[i].end(nil)
 		ss.unlist(ss.unproven[i])
 	}
 	return i >= 0
@@ -164,7 +155,7 @@ func (ss *streams) makeRoom(host netip.Addr) bool {
 func (ss *streams) list(s *stream) {
 	ss.unproven = append(ss.unproven, s)
 	ss.perHost[s.addr.Addr()]++
-	s.expiry = time.AfterFunc(unprovenFor, func() { s.conn.Close() })
+	s.expiry = time.AfterFunc(unprovenFor, func() { s.end(nil) })
 	s.setCredit(unprovenCredit)
 }
 
@@ -180,8 +171,8 @@ func (ss *streams) unlist(s *stream) {
 	}
 }
 
-// vouch notes that a session has begun or ceased to use an accepted connection.
-func (ss *streams) vouch(addr netip.AddrPort, id sessionID, uses bool) {
+// vouch notes that a session of a shard has begun or ceased to use an accepted connection.
+func (ss *streams) vouch(addr netip.AddrPort, id sessionID, shard int, uses bool) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	s := ss.byAddr[addr]
@@ -191,10 +182,11 @@ func (ss *streams) vouch(addr netip.AddrPort, id sessionID, uses bool) {
 	if s.sessions = slices.DeleteFunc(s.sessions, func(x sessionID) bool { return x == id }); uses {
 		s.sessions = append(s.sessions, id)
 		s.setCredit(math.MaxInt64)
+		s.readIn(ss.port.loops[shard].Load()) // so that its packets pass between no threads
 		ss.unlist(s)
 	} else if len(s.sessions) == 0 && s.expiry == nil {
 		if !ss.makeRoom(addr.Addr()) {
-			s.conn.Close()
+			s.end(nil)
 			return
 		}
 		ss.list(s)
@@ -204,6 +196,7 @@ func (ss *streams) vouch(addr netip.AddrPort, id sessionID, uses bool) {
 func (ss *streams) forget(s *stream) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	s.end(nil)
 	delete(ss.byAddr, s.addr)
 	ss.unlist(s)
 }
