@@ -109,7 +109,7 @@ func (c *Client) follow(ctx context.Context, p *plan, why protocol.Why) bool {
 func (c *Client) learn(why protocol.Why) (redirect shard.Redirect, ok bool) {
 	if why.Cause == protocol.Unreachable {
 		c.conn.Unreachable(why.Service)
-	} else if why.Cause == protocol.Abandoned {
+	} else if why.Cause == protocol.Abandoned && why.Reason != "" { // a commit has that cause too
 		if redirect, ok = shard.ParseRedirect(why.Reason); ok {
 			service, from := shard.Split(why.Service)
 			c.conn.Routes.Map(service).Learn(from, redirect)
