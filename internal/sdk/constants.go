@@ -65,7 +65,9 @@ const (
 	// makes it seem slow and far away, and to spread out then would deepen the shortage.
 	stalledAfter = 1024
 	muchNearer   = 4 * time.Millisecond
-	// So is one whose quickest commits take this much longer than twice another member's. It is the longest
+	// A commit takes so many round trips at a coordinator that is far away.
+	farRoundTrips = 3
+	// A sole coordinator is also passed over if its quickest commits take this much longer than twice another member's. It is the longest
 	// for which coalescing holds a message.
 	soleAllowance = 24 * time.Millisecond
 	// That must have lasted for soleGrace. Clients do not all move at once, and services pay for both meanwhile.

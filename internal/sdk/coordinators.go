@@ -123,12 +123,14 @@ type WaitStats struct {
 	quickAt    atomic.Int64 // when usual was last within soleAllowance
 
 	coalescing  atomic.Bool  // it batches its messages to services, whose machines are short of CPU
+	gathers     atomic.Bool  // it is our sole coordinator although it is far away
 	sinceCommit atomic.Int32 // waits begun since the last commit
 }
 
 func (r *WaitStats) setCoalescing(coalescing bool) {
 	if r.coalescing.Load() != coalescing {
 		r.coalescing.Store(coalescing)
+		r.gathers.Store(false)
 	}
 }
 
@@ -194,7 +196,8 @@ func pick(candidates []Candidate) Candidate {
 
 // soleCoordinator returns the member that should coordinate all of a group's transactions, if there is
 // one. Services that are short of CPU wake a third as often for one acceptor as for three. So while any member is
-// coalescing, all clients choose the first that is fit for it, unless another is much nearer.
+// coalescing, all clients choose the first that is fit for it, unless another is much nearer
+// and is coping. Once they have left that one it copes, so they stay away for as long as their choice coalesces.
 func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 	if !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
 		return nil
@@ -207,8 +210,11 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 	}
 	sole := &candidates[i]
 	for _, x := range candidates {
-		if x.group() == g && x.distance+muchNearer < sole.distance {
-			return nil
+		if x.group() == g && x.distance+muchNearer < sole.distance && !sole.gathers.Load() {
+			if !sole.coalescing.Load() || !x.coalescing.Load() || !x.slowerThan(farRoundTrips*sole.distance+soleAllowance) {
+				return nil
+			}
+			sole.gathers.Store(true)
 		}
 	}
 	return sole
@@ -219,7 +225,12 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 // one became slow, since a crowded machine or a moment's stall slows them all.
 func (x Candidate) lagsBehind(other Candidate) bool {
 	return x.group() == other.group() && time.Duration(other.observedAt.Load()-x.quickAt.Load()) > soleGrace &&
-		time.Duration(x.usual.Load()) > 2*time.Duration(other.latest.Load())+soleAllowance
+		x.slowerThan(2*time.Duration(other.latest.Load())+soleAllowance)
+}
+
+// slowerThan goes by the latest commit too, since there are few at an acceptor that we have left.
+func (x Candidate) slowerThan(wait time.Duration) bool {
+	return time.Duration(min(x.usual.Load(), x.latest.Load())) > wait
 }
 
 // pickRelay chooses the acceptor for a try's steps. It avoids a sole coordinator, which has no time for

@@ -77,6 +77,16 @@ func TestPick(t *testing.T) {
 			coalesce(x, 8*time.Millisecond)
 			x[0].distance = 10 * time.Millisecond
 		}, 1, explored},
+		{"one that is far away, once the near ones have failed to cope", 1, func(x []Candidate) {
+			coalesce(x, 8*time.Millisecond)
+			x[0].distance = 10 * time.Millisecond
+			for _, wait := range []time.Duration{100 * time.Millisecond, 4 * time.Millisecond} {
+				for range 500 {
+					x[1].observe(wait)
+				}
+				soleCoordinator(x, 0)
+			}
+		}, 1, all},
 		{"the near member, though busy", 1, func(x []Candidate) { farFrom(x); x[0].begin() }, 1, all},
 		{"the near member, once it falls behind", 1, func(x []Candidate) {
 			farFrom(x)

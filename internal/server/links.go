@@ -40,6 +40,7 @@ func (s *server) openLinks(ctx context.Context, first *node.Node, cfg transport.
 	if err != nil {
 		return nil, err
 	}
+	pipe.net.port = port
 	if unsplit != nil && runtime.GOOS == "linux" {
 		s.Logger.Warn("this kernel cannot spread a port's packets over several threads, so the acceptor's top rate is lower", "err", unsplit)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -13,6 +14,7 @@ import (
 // its messages are kept for their shards' next turns, and it goes by what the shards last measured.
 type machineNet struct {
 	routes map[protocol.Peer]*route
+	port   *transport.Port
 	Detacher
 }
 
@@ -73,6 +75,9 @@ func (n *machineNet) Distance(p protocol.Peer) time.Duration { return n.route(p)
 func (n *machineNet) Behind(_ protocol.Time, p protocol.Peer) time.Duration {
 	return n.route(p).behind.read()
 }
+
+// Coalescing is for how long messages to services are held back.
+func (n *machineNet) Coalescing() time.Duration { return n.port.Coalescing() }
 
 // behindStep is well below the shortest queue that the machine acts on, which is 20 ms.
 const behindStep = 2 * time.Millisecond

@@ -58,6 +58,19 @@ func (g *coalescer) endWindow(now time.Duration) {
 	g.windowEnd, g.samples, g.excess, g.largest = now+coalescingWindow, 0, 0, 0
 }
 
+// noteQueueing takes the queue in a round trip to a thrifty peer.
+func (s *session) noteQueueing(now, queueing time.Duration) {
+	g, port := &s.e.coalescer, s.e.port
+	windowEnds := now >= g.windowEnd
+	if g.observe(now, s.account, queueing, s.peerFlags&flagShortOfCPU != 0, int(port.accounts.Load())); windowEnds {
+		own := &port.wanted[s.e.shard]
+		own.until.Store(int64(now + 4*coalescingWindow))
+		if own.interval.Store(int64(g.interval)); g.interval > 0 {
+			g.interval = port.meanInterval(now)
+		}
+	}
+}
+
 // coalesceUntil is when the urgent messages that have yet to be sent may leave.
 func (s *session) coalesceUntil() time.Duration {
 	o, interval := &s.out[laneUrgent], s.e.coalescer.interval

@@ -39,8 +39,9 @@ type Port struct {
 	together   together
 	handshakes chan struct{} // a semaphore for offloaded work
 
-	sessions, accounts atomic.Int64 // in all the shards; an account counts while it has a session
-	coalescingUntil    atomic.Int64 // every shard says until then that the listener coalesces
+	sessions, accounts atomic.Int64                                      // in all the shards; an account counts while it has a session
+	wanted             [MaxShards]struct{ interval, until atomic.Int64 } // what each shard's coalescer has chosen
+	coalescingUntil    atomic.Int64                                      // every shard says until then that the listener coalesces
 
 	mu     sync.RWMutex
 	pinned []sessionID
@@ -139,6 +140,20 @@ func (p *Port) shardOf(id sessionID) int {
 		return 0
 	}
 	return 1 + int(uint32(id>>32)%uint32(p.Shards()-1))
+}
+
+// Coalescing returns about how long the listener holds messages to thrifty peers back. It may be called from any goroutine.
+func (p *Port) Coalescing() time.Duration { return p.meanInterval(p.Now()) }
+
+// meanInterval is what every shard goes by. A transaction waits for the longest of theirs, and the CPU is spared only by the mean.
+func (p *Port) meanInterval(now time.Duration) time.Duration {
+	var sum, shards int64
+	for i := range p.wanted {
+		if wanted := p.wanted[i].interval.Load(); wanted > 0 && int64(now) < p.wanted[i].until.Load() {
+			sum, shards = sum+wanted, shards+1
+		}
+	}
+	return time.Duration(sum / max(shards, 1))
 }
 
 // stretch is how much less often a busy listener polls. While it coalesces, machines are short of CPU, and each of its turns

@@ -22,7 +22,7 @@ func (m *rescueMeter) inVain() bool { return m.shortfall > rescuesInDoubt }
 // mayCopyAlone reports whether the copies that are due may have a packet of their own. A long link
 // spaces its copies out, and a resend there costs too much to go without.
 func (s *session) mayCopyAlone() bool {
-	if s.peerFlags&flagCopiesInVain == 0 || s.rtt.lowest() >= longRoundTrip {
+	if s.peerFlags&flagCopiesInVain == 0 || s.copyDistance() >= longRoundTrip {
 		return true
 	}
 	return s.repeater.originals%copySampling == 0

@@ -20,8 +20,13 @@ func (ev *env) keepsUp(p protocol.Peer) bool {
 type votePath struct {
 	direct   bool
 	spare    bool          // a majority has time for the extra messages
+	crowded  bool          // the services have none
 	promptAt protocol.Time // when a majority's links last had only short queues
 }
+
+// A coalescing network knows for how long it holds messages back, to spare services that are short of CPU.
+// The direct path would wake each of them for every acceptor.
+type coalescing interface{ Coalescing() protocol.Time }
 
 // reviewVotePath chooses the direct path if relaying the votes would cost a long round trip, and the
 // acceptors have time for the extra messages. Distance leaves out queues, so load alone never makes us send more.
@@ -49,7 +54,10 @@ func (ps *peers) reviewVotePath() {
 		ps.path.promptAt = ps.now
 	}
 	ps.path.spare = ps.isMajority(keepingUp)
-	ps.path.direct = !ps.isMajority(near) && ps.path.spare && ps.now-ps.path.promptAt < standingQueue
+	if net, ok := ps.net.(coalescing); ok { // relaying shortens the interval, so it goes on until that is far shorter
+		ps.path.crowded = net.Coalescing() > ps.distance() || ps.path.crowded && net.Coalescing() > ps.distance()/8
+	}
+	ps.path.direct = !ps.isMajority(near) && ps.path.spare && !ps.path.crowded && ps.now-ps.path.promptAt < standingQueue
 }
 
 // chooseVotePath has every acceptor gather a transaction's votes, if that is the quicker way, or if a service is
