@@ -129,21 +129,3 @@ func (workAdapter) PrepareWork(ctx context.Context, work sdk.Work, req sdk.Reque
 func (a workAdapter) ExpireClaims(ctx context.Context, retention time.Duration) error {
 	return a.store.ExpireClaims(ctx, retention)
 }
-
-// A stepJob runs a [Step] at its service, where the handler sees it as a [Call].
-type stepJob struct {
-	sdk.Step
-	call Call
-}
-
-func newStepJob(h *sdk.Host, step sdk.Step) sdk.HostedJob {
-	x := &stepJob{Step: step}
-	x.call.init(h, step.Entered, step.Service, WorkInfo(step.Info))
-	return x
-}
-
-func (x *stepJob) Run(h *sdk.Host, j *sdk.Job) error {
-	reply, err := x.Execute(x.call.scope.attach(j.Context()), h, x.call.setWork)
-	x.SetReply(h, x.call.exit(reply, err))
-	return nil
-}

@@ -1,0 +1,67 @@
+package keelwright
+
+import (
+	"context"
+	"sync"
+
+	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// A stepJob runs a [Step] at its service, and is its handler's context. The handler sees it as a [Call], but few look,
+// so that is made on demand: it would be a tenth of a service's garbage.
+type stepJob struct {
+	context.Context
+	sdk.Step
+	host *sdk.Host
+
+	mu    sync.Mutex
+	call  *Call
+	work  sdk.Work
+	ended bool
+}
+
+func newStepJob(h *sdk.Host, step sdk.Step) sdk.HostedJob { return &stepJob{Step: step, host: h} }
+
+// Value implements [context.Context].
+func (x *stepJob) Value(key any) any {
+	if key != (scopeKey{}) {
+		return x.Context.Value(key)
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.call == nil {
+		x.call = new(Call)
+		x.call.init(x.host, x.Entered, x.Service, WorkInfo(x.Info))
+		if x.call.setWork(x.work); x.ended { // the handler has kept its context
+			x.call.scope.close()
+		}
+	}
+	return &x.call.scope
+}
+
+func (x *stepJob) setWork(work sdk.Work) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.work = work; x.call != nil {
+		x.call.setWork(work)
+	}
+}
+
+func (x *stepJob) Run(h *sdk.Host, j *sdk.Job) error {
+	x.Context = j.Context()
+	reply, err := x.Execute(x, h, x.setWork)
+	if _, checks := x.work.(finishChecker); checks {
+		From(x) // the store looks, even if the handler has not
+	}
+	x.mu.Lock()
+	call := x.call
+	x.ended = true
+	x.mu.Unlock()
+	if call != nil {
+		x.SetReply(h, call.exit(reply, err))
+	} else {
+		x.SetReply(h, exitCall(h, x.Entered, x.Service, steps.Tally{}, reply, err))
+	}
+	return nil
+}
