@@ -76,7 +76,9 @@ func TestMissingOrEmptiedFileIsDamage(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	s := segment{number: 1, salt: 2, first: 1, block: 64}
 	m := manifest{segments: []segment{s}}.encode()
-	finishBatch := func(records []byte) []byte { return s.finishBatch(append(make([]byte, headerBytes), records...), 1) }
+	finishBatch := func(records []byte) []byte {
+		return new(blockBuffer).layOut(s, s.finishBatch(append(make([]byte, headerBytes), records...), 1), 1)
+	}
 	f.Add(m[:len(m)-4], []byte("\x03one\x00\x03two"), true)
 	f.Add(m[:len(m)-4], []byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"), true)
 	f.Add(m[:len(m)-4], append(finishBatch([]byte("\x01a")), finishBatch([]byte("\x01b"))...), false)

@@ -33,7 +33,7 @@ type write struct {
 	batch   []byte
 }
 
-// plan decides what to write for a batch, and where. It may reuse the batch's memory. The caller holds syncMu.
+// plan decides what to write for a batch, and where. The caller holds syncMu.
 func (l *Log) plan(first uint64, batch []byte) (w write, err error) {
 	r, records := &l.run, batch[headerBytes:]
 	if r.batches > 0 {
@@ -47,7 +47,7 @@ func (l *Log) plan(first uint64, batch []byte) (w write, err error) {
 		}
 		if r.batches = 0; together <= gapBlocks*seg.block {
 			r.packed = append(r.packed, records...)
-			return write{seg, r.gap, r.first, append(batch[:0], r.packed...)}, nil
+			return write{seg, r.gap, r.first, r.packed}, nil
 		}
 		// This batch is too large for the gap, so the run stays where it is.
 	}

@@ -9,6 +9,7 @@ package direct
 import (
 	"errors"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,6 +31,20 @@ func WriteDurably(f vfs.File, p []byte, offset int64, hold time.Duration) error 
 		return f.WriteDurably(p, offset, hold)
 	}
 	return writeAndSync(f, p, offset)
+}
+
+// alignment suits O_DIRECT on every common disk.
+const alignment = 4 << 10
+
+// NewBuffer returns zeroed memory that WriteDurably need not copy.
+func NewBuffer(size int) []byte {
+	b := make([]byte, size+alignment)
+	return b[misalignment(b):][:size:size]
+}
+
+// misalignment is how many bytes of p come before an aligned one.
+func misalignment(p []byte) int {
+	return int(-uintptr(unsafe.Pointer(unsafe.SliceData(p))) % alignment)
 }
 
 func writeAndSync(f vfs.File, p []byte, offset int64) error {

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// alignment suits O_DIRECT on every common disk.
-	alignment = 4 << 10
 	// maxWrite is the size from which the cost of blocking is small beside that of the write.
 	maxWrite = 256 << 10
 
@@ -84,7 +82,7 @@ func (w *writer) close() error {
 // A queue is a context of Linux's asynchronous I/O, for one write at a time.
 type queue struct {
 	context uintptr
-	buffer  []byte          // aligned, and outside the Go heap
+	buffer  []byte          // that the kernel may be reading
 	poller  syscall.RawConn // of an eventfd that the kernel signals when a write ends
 	request request
 	pointer *request // io_submit takes an array of these
@@ -118,6 +116,7 @@ type event struct {
 var idleQueues struct {
 	sync.Mutex
 	queues []*queue
+	broken []*queue // kept for good, since the kernel may still be reading their buffers
 }
 
 func takeQueue() *queue {
@@ -135,8 +134,10 @@ func takeQueue() *queue {
 func (q *queue) release() {
 	idleQueues.Lock()
 	defer idleQueues.Unlock()
-	if q.errno == 0 { // otherwise the kernel may still be reading its buffer
-		idleQueues.queues = append(idleQueues.queues, q)
+	if q.errno == 0 {
+		q.buffer, idleQueues.queues = nil, append(idleQueues.queues, q)
+	} else {
+		idleQueues.broken = append(idleQueues.broken, q)
 	}
 }
 
@@ -149,13 +150,9 @@ func newQueue() *queue {
 	q := &queue{request: request{opcode: opcodeWrite, flags: flagSignalEventFD, eventFD: uint32(fd)}}
 	q.pointer, q.collect = &q.request, q.collectEvent
 	if q.poller, err = eventFD.SyscallConn(); err == nil {
-		q.buffer, err = unix.Mmap(-1, 0, maxWrite, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	}
-	if err == nil {
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno == 0 {
 			return q
 		}
-		_ = unix.Munmap(q.buffer) // it fails only for memory that Mmap did not return
 	}
 	_ = eventFD.Close()
 	return nil
@@ -163,9 +160,12 @@ func newQueue() *queue {
 
 // submit reports whether the kernel took the write.
 func (q *queue) submit(fd uint32, p []byte, offset int64) bool {
+	if q.buffer = p; misalignment(p) != 0 {
+		q.buffer = append(NewBuffer(len(p))[:0], p...)
+	}
 	r := &q.request
-	r.fd, r.buffer = fd, uint64(uintptr(unsafe.Pointer(&q.buffer[0])))
-	r.length, r.offset = uint64(copy(q.buffer, p)), uint64(offset)
+	r.fd, r.buffer = fd, uint64(uintptr(unsafe.Pointer(unsafe.SliceData(q.buffer))))
+	r.length, r.offset = uint64(len(p)), uint64(offset)
 	n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.pointer)))
 	return errno == 0 && n == 1
 }
