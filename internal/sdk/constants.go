@@ -76,8 +76,6 @@ const (
 
 // Running a store (job.go, host.go).
 const (
-	// maxSpareJobs is enough for the largest batches of a busy service.
-	maxSpareJobs = 512
 
 	// evictAfter is how long an interrupted Prepare has to return by itself.
 	evictAfter = 100 * time.Millisecond

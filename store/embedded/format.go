@@ -85,7 +85,7 @@ func (r *row) key() string {
 }
 
 func (tx *Tx) encode(kind byte, roster []byte) []byte {
-	b := appendText(appendPart(append(make([]byte, 0, 96+len(roster)), kind), tx.part), roster)
+	b := appendText(appendPart(append(tx.shortRecord[:0], kind), tx.part), roster)
 	b = binary.AppendUvarint(b, uint64(len(tx.claims)))
 	for _, c := range tx.claims {
 		m := byte(c.mode)
@@ -120,7 +120,7 @@ func (tx *Tx) roster() []byte {
 
 // restore is the inverse of encode: it rebuilds a Tx and takes its claims again.
 func (db *DB) restore(record []byte) (*Tx, error) {
-	tx := &Tx{db: db, record: bytes.Clone(record)}
+	tx := &Tx{db: db, change: &change{record: bytes.Clone(record)}}
 	d := decoder{rest: tx.record}
 	d.byte()
 	tx.part = d.part()

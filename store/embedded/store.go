@@ -16,6 +16,7 @@ var (
 // Prepare implements [keelwright.Store] by running the handler.
 func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 	db.mu.Lock()
+	tx := &Tx{db: db, ctx: ctx, change: db.changes.Get()}
 	done, err := db.answered(req.Part)
 	db.mu.Unlock()
 	if done {
@@ -27,7 +28,7 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 	if err := db.awaitRoom(ctx); err != nil {
 		return err
 	}
-	tx := &Tx{db: db, ctx: ctx, part: req.Part, priority: req.Priority}
+	tx.part, tx.priority = req.Part, req.Priority
 	if err := tx.run(recordPrepare, req.Roster, func() error { return db.handle(ctx, tx, req) }); err != nil {
 		return err
 	}
@@ -42,6 +43,7 @@ func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 	}
 	db.append(tx.record)
 	db.held.Set(req.Part, tx)
+	tx.reusable = !tx.inCall
 	return nil
 }
 
@@ -126,6 +128,10 @@ func (db *DB) carryOut(outcome byte, tx *Tx) {
 	}
 	db.held.Delete(tx.part)
 	tx.release()
+	if tx.reusable && !tx.saved { // a checkpoint may still be writing the record
+		db.changes.Put(tx.change)
+		tx.change = nil
+	}
 }
 
 func (db *DB) apply(tx *Tx) {

@@ -27,24 +27,31 @@ var (
 // one alone. A method that cannot have the key after a short wait returns an error matching
 // [keelwright.ErrConflict], which the handler should return in turn.
 type Tx struct {
-	db       *DB
-	ctx      context.Context // nil once the handler has returned
+	db      *DB
+	ctx     context.Context // nil once the handler has returned
+	*change                 // nil once it has gone to another Tx
+	inCall  bool            // a method is running, though it may have let go of db.mu
+	evicted bool
+}
+
+// A change is what a Tx has done. Its memory is used again for later parts. That of the Tx is not, since a handler may have kept it.
+type change struct {
 	part     keelwright.Part
 	priority uint64
 	claims   []*claim
 	entries  [][]byte // for the ledger
 	record   []byte   // as logged
 	register keelwright.Register
-	saved    bool // a checkpoint lists it as held
-	inCall   bool // a method is running, though it may have let go of db.mu
-	evicted  bool
+	saved    bool         // a checkpoint lists it as held
+	reusable bool         // no method of its Tx can run any more
 	local    bool         // it is an Update of a shard, which may not be served yet
 	slots    []shard.Slot // that it may use, if the store is a shard
 
-	// Most parts have one claim and at most one entry, and then all of this is one allocation.
-	firstClaim claim
-	oneClaim   [1]*claim
-	oneEntry   [1][]byte
+	// Most parts have one claim, at most one entry and a short record, and then need no other memory.
+	firstClaim  claim
+	oneClaim    [1]*claim
+	oneEntry    [1][]byte
+	shortRecord [256]byte
 }
 
 // Lock takes the key's exclusive lock, which is kept until the outcome is known.
@@ -118,6 +125,9 @@ func (tx *Tx) Record(data []byte) {
 
 // with claims the key, and calls f under db.mu with the row's committed state loaded.
 func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
+	if tx.ctx == nil {
+		return errTxOver
+	}
 	if tx.local || tx.db.isShard.Load() {
 		if err := tx.checkSlot(key); err != nil {
 			return err

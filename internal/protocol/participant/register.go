@@ -106,6 +106,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 	job := p.recovering[part]
 	beganAt, askers, local := job.beganAt, job.askers, cmp.Or(job.finished, p.find(part))
 	if ok && local != nil {
+		local.tx.reported = true
 		local.promised = protocol.Higher(local.promised, r.Register.Promised)
 	}
 	p.recoveries.note(now, now-job.beganAt)
