@@ -7,13 +7,14 @@ package fewmap
 
 import "iter"
 
-const few = 4
+const few = 12
 
 // A Map's zero value is empty and ready to use. It must not be copied.
 type Map[K comparable, V any] struct {
-	n     int
-	rest  map[K]V // has no key that first has
-	first [few]entry[K, V]
+	n       int
+	spilled bool    // rest has entries; to ask it would be one more miss
+	rest    map[K]V // has no key that first has
+	first   [few]entry[K, V]
 }
 
 type entry[K, V any] struct {
@@ -31,27 +32,38 @@ func (m *Map[K, V]) find(key K) *entry[K, V] {
 }
 
 // Len counts the entries.
-func (m *Map[K, V]) Len() int { return m.n + len(m.rest) }
+func (m *Map[K, V]) Len() int {
+	if m.spilled {
+		return m.n + len(m.rest)
+	}
+	return m.n
+}
 
 // Get returns the key's value, or the zero value.
-func (m *Map[K, V]) Get(key K) (value V) {
-	if e := m.find(key); e != nil {
-		return e.value
-	}
-	if len(m.rest) > 0 {
-		value = m.rest[key]
-	}
+func (m *Map[K, V]) Get(key K) V {
+	value, _ := m.Lookup(key)
 	return value
+}
+
+// Lookup also reports whether the key is there.
+func (m *Map[K, V]) Lookup(key K) (value V, ok bool) {
+	if e := m.find(key); e != nil {
+		return e.value, true
+	}
+	if m.spilled {
+		value, ok = m.rest[key]
+	}
+	return value, ok
 }
 
 // Set adds or replaces an entry.
 func (m *Map[K, V]) Set(key K, value V) {
 	if e := m.find(key); e != nil {
 		e.value = value
-	} else if m.n < few && len(m.rest) == 0 {
+	} else if m.n < few && !m.spilled {
 		m.first[m.n] = entry[K, V]{key, value}
 		m.n++
-	} else if m.rest == nil {
+	} else if m.spilled = true; m.rest == nil {
 		m.rest = map[K]V{key: value}
 	} else {
 		m.rest[key] = value
@@ -63,8 +75,9 @@ func (m *Map[K, V]) Delete(key K) {
 	if e := m.find(key); e != nil {
 		m.n--
 		*e, m.first[m.n] = m.first[m.n], entry[K, V]{}
-	} else {
+	} else if m.spilled {
 		delete(m.rest, key)
+		m.spilled = len(m.rest) > 0
 	}
 }
 

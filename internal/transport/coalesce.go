@@ -92,14 +92,14 @@ func (s *session) coalesceUntil() time.Duration {
 
 // Hasten has what is queued for p wait for only a part of the interval, if the Endpoint is coalescing.
 func (e *Endpoint) Hasten(p Peer) {
-	if s := e.byPeer[p]; s != nil {
+	if s := e.byPeer.Get(p); s != nil {
 		s.hastened = true
 	}
 }
 
 // Coalescing returns the longest for which a message to p is now held back on purpose.
 func (e *Endpoint) Coalescing(p Peer) time.Duration {
-	if s := e.byPeer[p]; s != nil && s.thrifty {
+	if s := e.byPeer.Get(p); s != nil && s.thrifty {
 		return e.coalescer.interval
 	}
 	return 0
@@ -108,7 +108,7 @@ func (e *Endpoint) Coalescing(p Peer) time.Duration {
 // IsCoalescing reports whether p, a listener, last said that it coalesces its messages. Its thrifty peers
 // would then wake less often still if all their messages came from it.
 func (e *Endpoint) IsCoalescing(p Peer) bool {
-	s := e.byPeer[p]
+	s := e.byPeer.Get(p)
 	return s != nil && s.peerFlags&flagCoalescing != 0
 }
 
@@ -123,7 +123,7 @@ func (e *Endpoint) HeldFor(p Peer) time.Duration {
 // SparesWakeUps reports whether even a client's messages on p's session are better sent lazily: machines are short
 // of CPU, and copies make up for nearly every loss.
 func (e *Endpoint) SparesWakeUps(p Peer) bool {
-	s := e.byPeer[p]
+	s := e.byPeer.Get(p)
 	return s != nil && (e.announcing || s.peerFlags&flagCoalescing != 0) && s.peerFlags&flagCopiesInVain == 0
 }
 

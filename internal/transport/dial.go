@@ -68,7 +68,7 @@ func (e *Endpoint) Hurry(name string) {
 
 // Renew replaces a session that this end dialled. The old one carries on until the new one has begun.
 func (e *Endpoint) Renew(p Peer) {
-	if s := e.byPeer[p]; s != nil && s.dial != nil {
+	if s := e.byPeer.Get(p); s != nil && s.dial != nil {
 		s.dial.renewing, s.dial.urgent = true, true
 	}
 }
@@ -97,6 +97,8 @@ func (d *dial) tick(now, leastGap time.Duration) (next time.Duration) {
 	}
 	return d.resendAt(leastGap)
 }
+
+func (d *dial) hasWork() bool { return d.attempt != nil || !d.served() || OverTCP(d.session.addr) }
 
 func (d *dial) resendAt(leastGap time.Duration) time.Duration {
 	x := d.attempt

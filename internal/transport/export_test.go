@@ -4,7 +4,7 @@ import "time"
 
 // Backlog returns the bytes queued for p that it has not yet acknowledged.
 func (e *Endpoint) Backlog(p Peer) int {
-	if s := e.byPeer[p]; s != nil {
+	if s := e.byPeer.Get(p); s != nil {
 		return s.backlog()
 	}
 	return 0

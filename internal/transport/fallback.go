@@ -32,7 +32,7 @@ func Plain(addr netip.AddrPort) netip.AddrPort {
 
 // OverTCP reports whether p's session is open, and on TCP.
 func (e *Endpoint) OverTCP(p Peer) bool {
-	s := e.byPeer[p]
+	s := e.byPeer.Get(p)
 	return s != nil && OverTCP(s.addr)
 }
 

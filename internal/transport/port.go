@@ -105,7 +105,7 @@ func (e *Endpoint) accept(now time.Duration, x *exchange, keys *Keys) error {
 	if e.shard != 0 && e.port.forFirst(keys.Peer) {
 		return e.port.moveToFirst(x, keys)
 	}
-	if e.byID[x.id] != nil {
+	if e.byID.Get(x.id) != nil {
 		return errIDInUse
 	}
 	s := newSession(e, now, x.id, x.addr, keys)

@@ -14,7 +14,7 @@ func (r refusal) Error() string { return string(r) }
 
 // Refuse is like Close, but the dialer is told why, and waits a while before it dials again.
 func (e *Endpoint) Refuse(p Peer, why error) {
-	if s, text := e.byPeer[p], why.Error(); s != nil {
+	if s, text := e.byPeer.Get(p), why.Error(); s != nil {
 		e.end(s, refusal(text[:min(len(text), maxRefusalBytes)]))
 	}
 }

@@ -62,7 +62,7 @@ func (s *session) patientProbeAt(sentAt time.Duration) time.Duration {
 
 // Probing reports whether the link is already finding out if p is alive, so that a ping would add nothing.
 func (e *Endpoint) Probing(p Peer) bool {
-	s := e.byPeer[p]
+	s := e.byPeer.Get(p)
 	return s != nil && s.backlog() > 0 && s.waitingLane() != nil
 }
 
@@ -81,11 +81,14 @@ func (e *Endpoint) Spaced(now, next time.Duration) time.Duration {
 		if s.waitingLane() != nil { // silence may be loss, which only sending outlasts
 			lag = max(lag, min(now-s.silence.since-s.rtt.lowest(), 2*maxIdleRetry))
 		}
-		lags = append(lags, lag)
+		if lag >= 2*leastBehind {
+			lags = append(lags, lag)
+		}
+	}
+	median := len(e.timers)/2 - (len(e.timers) - len(lags)) // the shorter ones were left out
+	if median < 0 {
+		return next
 	}
 	slices.Sort(lags)
-	if lag := lags[len(lags)/2]; lag >= 2*leastBehind {
-		return max(next, now+min(lag/2, maxPatience))
-	}
-	return next
+	return max(next, now+min(lags[median]/2, maxPatience))
 }

@@ -14,6 +14,7 @@ type codec struct {
 	reading  bool
 	failed   bool
 	names    map[string]interned
+	lastName string
 	items    int // the messages and list items that have been read
 	maxItems int // or 0 for any number
 
@@ -119,6 +120,10 @@ func (c *codec) name(x *string) {
 		return
 	}
 	b := c.take(n)
+	if string(b) == c.lastName { // as it always is in a process with one service
+		*x = c.lastName
+		return
+	}
 	name, known := c.names[string(b)]
 	if !known {
 		if len(c.names) >= maxNames {
@@ -129,7 +134,7 @@ func (c *codec) name(x *string) {
 			c.names[name.text] = name
 		}
 	}
-	*x = name.text
+	*x, c.lastName = name.text, name.text
 }
 
 // An interned name is the process's one copy, whichever decoder has read it. So equal names compare without a read of memory.

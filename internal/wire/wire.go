@@ -86,7 +86,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 	if c.names == nil {
 		c.names = map[string]interned{}
 	}
-	*c = codec{buf: envelope[1:], reading: true, names: c.names, maxItems: maxItems}
+	*c = codec{buf: envelope[1:], reading: true, names: c.names, lastName: c.lastName, maxItems: maxItems}
 	for len(c.buf) > 0 {
 		m := c.decode()
 		if !c.count(1) || c.traced {
