@@ -62,6 +62,18 @@ type Network interface {
 	Behind(now Time, p Peer) time.Duration
 }
 
+// A [Message] is garbage once it has been used. These optional interfaces spare a service that for the three messages of
+// every part. Each method does what Receive or Send would. journal/a-shorter-path.md has the gain.
+type (
+	// A PartReceiver is a [Machine].
+	PartReceiver interface {
+		ReceivePrepare(now Time, from Peer, m Prepare)
+		ReceiveDecision(now Time, from Peer, m Decision)
+	}
+	// A VoteSender is a [Network].
+	VoteSender interface{ SendVote(to Peer, m Vote) }
+)
+
 // Assert stops the process rather than let it go on from a state that should be impossible.
 func Assert(holds bool, invariant string) {
 	if !holds {

@@ -66,7 +66,13 @@ const maxKeptBytes = 128 << 10
 
 // A Decoder reads envelopes. It shares one copy of each service's name among all that it
 // returns. The zero value is ready to use.
-type Decoder struct{ c codec }
+type Decoder struct {
+	// If both of these are set, they are given those messages in place of the function that Decode is given.
+	OnPrepare  func(protocol.Prepare)
+	OnDecision func(protocol.Decision)
+
+	c codec
+}
 
 // Decode passes each message to f, up to the first error. Payloads, bodies and rosters refer to
 // the envelope's bytes; nothing else does.
@@ -88,12 +94,31 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 	}
 	*c = codec{buf: envelope[1:], reading: true, names: c.names, lastName: c.lastName, maxItems: maxItems}
 	for len(c.buf) > 0 {
-		m := c.decode()
+		var (
+			m        protocol.Message
+			prepare  protocol.Prepare
+			decision protocol.Decision
+		)
+		tag := c.readTag()
+		switch {
+		case tag == tagPrepare && d.OnPrepare != nil:
+			c.prepare(&prepare)
+		case tag == tagDecision && d.OnDecision != nil:
+			c.decision(&decision)
+		default:
+			m = c.decode(tag)
+		}
 		if !c.count(1) || c.traced {
 			return items, ErrMalformed
 		}
-		items = c.items
-		f(m)
+		switch items = c.items; {
+		case m != nil:
+			f(m)
+		case tag == tagPrepare:
+			d.OnPrepare(prepare)
+		default:
+			d.OnDecision(decision)
+		}
 	}
 	return items, nil
 }
