@@ -132,6 +132,9 @@ func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
 	if e.shortOfCPU {
 		flags |= flagShortOfCPU
 	}
+	if !e.cfg.Listen {
+		return flags
+	}
 	until := &e.port.coalescingUntil // a client must hear of it, whichever shard has the services
 	if g := &e.coalescer; g.announced && int64(g.windowEnd+announceFor) > until.Load() {
 		until.Store(int64(g.windowEnd + announceFor))

@@ -26,7 +26,7 @@ type together struct {
 // pollOthers takes a turn for each of the other shards, if this is the first and they are together. With onlyWithNews
 // it is for those that have been given something to send since.
 func (l *Loop) pollOthers(onlyWithNews bool) {
-	if e := l.endpoint; e.shard == 0 && e.port.together.on.Load() {
+	if e := l.endpoint; e.cfg.Listen && e.shard == 0 && e.port.together.on.Load() {
 		e.port.turnOthers(onlyWithNews)
 	}
 }
@@ -48,7 +48,7 @@ func (p *Port) turnOthers(onlyWithNews bool) {
 // paceTogether counts a turn, and overrules the Loop's own pace while the shards are together.
 func (l *Loop) paceTogether(began, now time.Duration, events int, next time.Duration, how waitMode) (time.Duration, waitMode) {
 	p, first := l.endpoint.port, l.endpoint.shard == 0
-	if p.Shards() == 1 || !l.pace.maySleep {
+	if !l.pace.maySleep || p.Shards() == 1 {
 		return next, how
 	}
 	t, interval := &p.together, pollInterval+l.pace.stretch
