@@ -34,6 +34,15 @@ func TestImportsPointDown(t *testing.T) {
 	}
 	impure := regexp.MustCompile(`^(context|io|log|net|os|sync|syscall|crypto/rand)(/|$)|\.`)
 
+	// The core shares these with the layers around it, so they are held to its rule.
+	const internal = "github.com/keelwright/keelwright/internal/"
+	containers := []string{internal + "fewmap", internal + "spare"}
+	for _, path := range containers {
+		if pkg, err := build.ImportDir("../"+strings.TrimPrefix(path, internal), 0); err != nil || slices.ContainsFunc(pkg.Imports, impure.MatchString) {
+			t.Errorf("package %s imports %v: %v", path, pkg.Imports, err)
+		}
+	}
+
 	seen := 0
 	err := filepath.WalkDir(".", func(dir string, d fs.DirEntry, err error) error {
 		if err != nil || !d.IsDir() {
@@ -52,7 +61,7 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		for _, path := range pkg.Imports {
 			rest, inCore := strings.CutPrefix(path, core)
-			if inCore && !slices.Contains(allowed, strings.TrimPrefix("."+rest, "./")) || !inCore && impure.MatchString(path) {
+			if inCore && !slices.Contains(allowed, strings.TrimPrefix("."+rest, "./")) || !inCore && impure.MatchString(path) && !slices.Contains(containers, path) {
 				t.Errorf("package %s imports %s", dir, path)
 			}
 		}

@@ -135,6 +135,39 @@ func TestMisuseCostsOnlyThatTransaction(t *testing.T) {
 	check(t, db.Update(ctx, "s", lock))
 }
 
+// A finished part's memory goes to the next one.
+func TestATxThatAHandlerHasKeptCannotReachALaterPart(t *testing.T) {
+	ctx := t.Context()
+	db := open(t, vfs.NewMem(), scripted)
+	var kept *Tx
+	check(t, prepare(ctx, db, 1, func(tx *Tx) error { kept = tx; return tx.Add("k", 1) }))
+	check(t, db.Commit(ctx, part(1)))
+	check(t, prepare(ctx, db, 2, func(tx *Tx) error {
+		wantErr(t, kept.Add("k", 100), errTxOver)
+		return tx.Add("k", 10)
+	}))
+	check(t, db.Commit(ctx, part(2)))
+	if n, err := db.Count("s", "k"); n != 11 {
+		t.Errorf("the count is %d, want 11: %v", n, err)
+	}
+}
+
+func TestACheckpointKeepsTheRecordOfAPartThatEndsBeforeItIsWritten(t *testing.T) {
+	ctx := t.Context()
+	db := open(t, vfs.NewMem(), scripted)
+	db.checkpointer.Lock()
+	defer db.checkpointer.Unlock()
+	check(t, prepare(ctx, db, 1, add(1)))
+	cp, _ := db.freezeCheckpoint()
+	record := cp.writes[0].value
+	before := string(record)
+	check(t, db.Commit(ctx, part(1)))
+	check(t, prepare(ctx, db, 2, add(2)))
+	if before[0] != recordPrepare || string(record) != before {
+		t.Errorf("the checkpoint had %q, and would write %q", before, record)
+	}
+}
+
 func TestFloorThatRisesDuringTheHandler(t *testing.T) {
 	ctx := t.Context()
 	db := open(t, vfs.NewMem(), scripted)
