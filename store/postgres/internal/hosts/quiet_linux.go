@@ -2,12 +2,8 @@ package hosts
 
 import (
 	"net"
-	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 )
 
@@ -56,30 +52,11 @@ type direction struct {
 	mu    sync.Mutex
 	bytes []byte
 	moved int
-	fresh bool
 }
-
-// This is an experiment: a reader keeps its thread while it waits, for as long as HOLD says.
-var (
-	holders     atomic.Int32
-	mostHolders = int32(runtime.GOMAXPROCS(0) / 2)
-	patience, _ = time.ParseDuration(os.Getenv("HOLD"))
-)
 
 func newDirection(call uintptr, await func(func(uintptr) bool) error) *direction {
 	d := &direction{await: await}
 	d.try = func(fd uintptr) bool {
-		if call == syscall.SYS_READ && d.fresh && patience > 0 {
-			d.fresh = false
-			if holders.Add(1) <= mostHolders {
-				p, t := struct {
-					fd              int32
-					events, revents int16
-				}{int32(fd), 1, 0}, syscall.NsecToTimespec(int64(patience))
-				syscall.RawSyscall6(syscall.SYS_PPOLL, uintptr(unsafe.Pointer(&p)), 1, uintptr(unsafe.Pointer(&t)), 0, 0, 0)
-			}
-			holders.Add(-1)
-		}
 		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(d.bytes))), uintptr(len(d.bytes)))
 		if errno == 0 {
 			d.moved = int(n)
@@ -96,7 +73,7 @@ func (d *direction) move(p []byte) int {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.bytes, d.moved, d.fresh = p, 0, true
+	d.bytes, d.moved = p, 0
 	_ = d.await(d.try) // the caller's own call fails too
 	d.bytes = nil
 	return d.moved
