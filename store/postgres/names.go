@@ -35,7 +35,7 @@ var setsLocally = regexp.MustCompile(`(?is)\bset_config\b|\bset` + comment + `+l
 
 // settingsIn returns whatever some SQL may use as the name of a setting, and whether it may make one whose name it builds.
 func settingsIn(sql string, args []any) (names []string, builds bool) {
-	if !sqlwork.Mentions(sql, "set", "show") {
+	if !sqlwork.Mentions(sql, "set", "show") || !sqlwork.Mentions(strings.ReplaceAll(sql, `"`, ""), ".", "local", "set_config", "current_setting") {
 		return nil, false
 	}
 	sql = strings.ReplaceAll(strings.ToLower(sql), `"`, "")

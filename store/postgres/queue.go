@@ -28,7 +28,7 @@ func Queue(ctx context.Context, tx Tx, sql string, args ...any) error {
 	if !ours.admits(sql) {
 		return ErrEnded
 	}
-	if ours.opening != nil && batchable(args) {
+	if ours.note == nil && batchable(args) {
 		ours.queued = append(ours.queued, &pgx.QueuedQuery{SQL: sql, Arguments: args})
 	} else if _, err := tx.Exec(ctx, sql, args...); ours.queueErr == nil {
 		ours.queueErr = declineViolation(err)

@@ -55,14 +55,14 @@ func explainRefusal(err error) error {
 }
 
 // workSQL has the statements of work that name the store's tables, which a lent connection's search_path may not have.
-type workSQL struct{ open, check, exchange, recheck string }
+type workSQL struct{ open, openOwn, check, exchange, recheck string }
 
 // savedAccess is a setting of our own. It has the application's access while the vote has put that aside.
 const savedAccess = "keelwright.access"
 
 func newWorkSQL(schema, fence string) workSQL {
 	const saved = `(pg_catalog.current_setting('` + savedAccess + `')::pg_catalog.text[])`
-	return workSQL{
+	sql := workSQL{
 		// This takes the placeholder and the name of the work's lock.
 		open: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea)
 			RETURNING pg_try_advisory_xact_lock(hashtextextended($2::text, 0)), pg_backend_pid(), txid_current() % 4294967296,
@@ -85,6 +85,8 @@ func newWorkSQL(schema, fence string) workSQL {
 			refuseIf(`txid_current() % 4294967296 <> $3::bigint`, foundEnded) + `,
 			CASE WHEN current_setting('` + savedAccess + `', true) <> '' THEN num_nulls(` + setAccess(saved+`[1]`, saved+`[2]`, saved+`[3]`) + `) END`,
 	}
+	sql.openOwn = sql.open + `, ` + readAccess
+	return sql
 }
 
 // Prepare implements [keelwright.Work]. The fence row comes after the changes here, and that is as safe:
@@ -107,6 +109,10 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 
 // hold prepares the work. PREPARE TRANSACTION ends the application's last database transaction, so it has that one's role and settings.
 func (w *work) hold(ctx context.Context, req keelwright.Request) error {
+	if err := w.waiter.watchOn(w.line, func() error { return w.sendOpening(ctx) }); err != nil {
+		return err
+	}
+	w.waiter.session = session{pid: w.backend.pid, xid: w.xid} // the store waits on purpose in the transactions that follow this one
 	p := w.preparation(req.Part, w.store.name(req))
 	if w.doubtful && w.crossed || strings.HasSuffix(p.name, rosterInTable) {
 		return w.holdChecked(ctx, p, req.Roster)
@@ -144,7 +150,7 @@ func (w *work) preparation(part keelwright.Part, name string) preparation {
 	sql, key := &w.store.workSQL, bytea(sqlstore.Key(part))
 	series, epoch := sqlstore.Range(part.Tx.Epoch())
 	p := preparation{link: w.line, waiter: w.waiter, part: part, name: name, then: w.line.tidy(),
-		first: statement{sql: sql.recheck, args: []string{bytea(series), bytea(epoch), strconv.FormatInt(w.backend.xid, 10)}}}
+		first: statement{sql: sql.recheck, args: []string{bytea(series), bytea(epoch), strconv.FormatInt(w.xid, 10)}}}
 	p.before = scriptOf(w.ReleaseLast()...).
 		do(sql.check, w.watched.first("session_authorization"), w.watched.first("role"), w.watched.first("search_path"), key)
 	exchange := sql.exchange

@@ -35,13 +35,20 @@ func beginWork(t *testing.T, store keelwright.WorkStore, name byte, client strin
 }
 
 func workIsAtOneReplica(ctx context.Context, t *testing.T, _ *Database, one, other keelwright.WorkStore) {
+	joined := keelwright.WorkInfo{Name: [16]byte{1}, Client: "desk", Joined: true}
 	wantElsewhere := func() {
 		t.Helper()
-		if _, err := other.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{1}, Client: "desk"}); !errors.Is(err, keelwright.ErrElsewhere) {
+		if _, err := other.Begin(ctx, "yard", joined); !errors.Is(err, keelwright.ErrElsewhere) {
 			t.Fatalf("Begin at another replica = %v", err)
 		}
 	}
+	work, err := one.Begin(ctx, "yard", joined)
+	Check(t, err)
+	wantElsewhere()
+	work.Discard()
+
 	work, req := beginWork(t, one, 1, "desk"), Request(1, "k")
+	Check(t, work.Call(ctx, req))
 	wantElsewhere()
 	beginWork(t, other, 1, "another client").Discard()
 	Check(t, work.Prepare(ctx, req))
