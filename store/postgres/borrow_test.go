@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -19,19 +20,23 @@ import (
 type loan struct {
 	*pgconn.PgConn
 	frozen, returned, broken bool
+
+	from *postgres.Lender
+	sent string // all that it has run
 }
 
 func lend(t *testing.T, dsn string) *loan {
 	conn, err := pgconn.Connect(t.Context(), dsn)
 	sqltest.Check(t, err)
 	t.Cleanup(func() { _ = conn.Close(context.Background()) })
-	return &loan{PgConn: conn}
+	return &loan{PgConn: conn, from: postgres.NewLender(4)}
 }
 
 func (l *loan) Run(ctx context.Context, statements string) (values []string, _ error) {
 	if l.frozen {
 		return nil, context.DeadlineExceeded
 	}
+	l.sent += statements
 	results, err := l.Exec(ctx, statements).ReadAll()
 	for _, result := range results {
 		for _, value := range slices.Concat(result.Rows...) {
@@ -47,7 +52,7 @@ func (l *loan) Return(broken bool) { l.returned, l.broken = true, broken }
 
 // join begins work on the loan, and runs the application's statements.
 func (l *loan) join(t *testing.T, store *postgres.Store, statements ...string) (keelwright.Work, error) {
-	work, err := store.BeginOn(t.Context(), postgres.NewLender(1), l, "yard", keelwright.WorkInfo{})
+	work, err := store.BeginOn(t.Context(), l.from, l, "yard", keelwright.WorkInfo{Client: t.Name()})
 	if err != nil {
 		return nil, err
 	}
@@ -150,4 +155,73 @@ func TestNewTransactionsLeaveHalfOfALentPoolForThoseUnderWay(t *testing.T) {
 	later.Discard()
 	_, err = begin(true) // the room has come back
 	sqltest.Check(t, err)
+}
+
+// book commits a part with some statements, on a loan whose pool expects the session to have been lent before.
+func (l *loan) book(t *testing.T, store *postgres.Store, statements ...string) error {
+	req := sqltest.Request(rand.Uint32(), "")
+	l.from.ExpectOldSessions()
+	work, err := l.join(t, store, statements...)
+	if err == nil {
+		err = work.Prepare(t.Context(), req)
+	} else if work != nil {
+		work.Discard()
+	}
+	if err != nil {
+		return err
+	}
+	return store.Commit(t.Context(), req.Part)
+}
+
+const insertAny = `INSERT INTO counts VALUES (random()::text, 1)`
+
+func TestALoanBeginsQuicklyOnlyOnASessionThatStillHasItsPlans(t *testing.T) {
+	t.Parallel()
+	db := dialect.Database(t)
+	store, l := open(t, db.DSN, postgres.NoHandler), lend(t, db.DSN)
+	for i, between := range []string{``, `SELECT 1`, `DISCARD ALL`, `SELECT 1`} {
+		_, err := l.Run(t.Context(), between)
+		l.sent = ""
+		sqltest.Check(t, errors.Join(err, l.book(t, store, insertAny)))
+		if opening, _, _ := strings.Cut(l.sent, insertAny); strings.Contains(opening, "pg_lock_status") != (i%2 == 0) {
+			t.Errorf("after %q, the loan began with %s", between, opening)
+		}
+	}
+	sqltest.Check(t, l.book(t, store, `BEGIN`, `SET LOCAL app.n = 1`, `COMMIT`, `SELECT 1`)) // whose vote takes a lock for the session
+	if locks, err := l.Run(t.Context(), `SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()`); err != nil || locks[0] != "0" {
+		t.Errorf("the session came back with %q locks, %v", locks, err)
+	}
+	if _, err := l.Run(t.Context(), `BEGIN; `+insertAny); err != nil || !strings.Contains(fmt.Sprint(l.book(t, store)), "before a connection goes back") {
+		t.Errorf("the application could not write (%v), or its open transaction was not refused", err)
+	}
+	db.WantTotal(4)
+}
+
+func TestAQuickLoanReleasesNoLockThatTheApplicationHadLeft(t *testing.T) {
+	t.Parallel()
+	for name, statements := range map[string][]string{
+		"at the vote":               {insertAny},
+		"between transactions":      {insertAny, insertAny},
+		"beside one of the work's":  {`SELECT pg_advisory_xact_lock(34)`},
+		"beside one of a routine's": {`SELECT locking()`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			db := dialect.Database(t)
+			db.Do(`CREATE FUNCTION locking() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(34)'`)
+			store, l := open(t, db.DSN, postgres.NoHandler), lend(t, db.DSN)
+			sqltest.Check(t, errors.Join(l.book(t, store, statements...), l.book(t, store, statements...))) // the second is quick
+			_, err := l.Run(t.Context(), `SELECT pg_advisory_lock(33)`)
+			sqltest.Check(t, err)
+			err = l.book(t, store, statements...)
+			if errors.Is(err, keelwright.ErrConflict) || strings.Contains(fmt.Sprint(err), "older than its transaction") {
+				err = l.book(t, store, statements...)
+			}
+			if !strings.Contains(fmt.Sprint(err), "before a connection goes back") {
+				t.Errorf("the part gave %v", err)
+			}
+			if had, err := l.Run(t.Context(), `SELECT pg_advisory_unlock(33)`); err != nil || had[0] != "t" {
+				t.Errorf("the application's lock was released: %q, %v", had, err)
+			}
+		})
+	}
 }

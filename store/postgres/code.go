@@ -40,6 +40,8 @@ type code struct {
 	// These report whether some SQL names code that leads to a local setting, to one whose name is built, to one for the session,
 	// and to code that cannot be read.
 	reachesSetter, reachesBuilder, reachesSession, reachesUnread func(sql string) bool
+	// reachesAdvisory is the same test for code that names an advisory lock.
+	reachesAdvisory func(sql string) bool
 	// reachesLocal has the same test for each setting that the code may make locally.
 	reachesLocal map[string]func(sql string) bool
 }
@@ -169,7 +171,7 @@ func (s *Store) readCode() (*code, error) {
 	var b pgx.Batch
 	var name, text, tree, writer string
 	var isSettable, matters bool
-	var setters, builders, forSession, unread []string
+	var setters, builders, forSession, unread, advisory []string
 	texts, localSetters := map[string]string{}, map[string][]string{}
 	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
 	b.Queue(`SELECT ` + isDeferring).QueryRow(func(row pgx.Row) error { return row.Scan(&c.deferring) })
@@ -183,6 +185,9 @@ func (s *Store) readCode() (*code, error) {
 		text += "\n;" + settingCallsIn(tree)
 		if setsLocally(text) {
 			setters = append(setters, name)
+		}
+		if sqlwork.Mentions(text, "advisory") {
+			advisory = append(advisory, name)
 		}
 		if buildsSQL(text) {
 			unread = append(unread, name)
@@ -220,6 +225,7 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + strings.Join(targets, " ")
 	}
 	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
+	c.reachesAdvisory = reaches(advisory, texts)
 	c.reachesLocal = map[string]func(string) bool{}
 	for setting, names := range localSetters {
 		test := sync.OnceValue(func() func(string) bool { return reaches(names, texts) }) // most are never needed

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 )
@@ -21,4 +22,11 @@ func (s *Store) HasSparedAVote() bool {
 	s.surveyor.mu.Lock()
 	defer s.surveyor.mu.Unlock()
 	return s.surveyor.latest.spared
+}
+
+// ExpectOldSessions has the next loan try the quick opening, unless the lender is taking care.
+func (l *Lender) ExpectOldSessions() {
+	l.habit.mu.Lock()
+	defer l.habit.mu.Unlock()
+	l.habit.streak, l.habit.last = leastStreak, time.Now().Add(time.Hour)
 }

@@ -154,7 +154,7 @@ func (w *work) preparation(part keelwright.Part, name string) preparation {
 	p.before = scriptOf(w.ReleaseLast()...).
 		do(sql.check, w.watched.first("session_authorization"), w.watched.first("role"), w.watched.first("search_path"), key)
 	exchange := sql.exchange
-	if !w.joined { // steps are one database transaction, whose locks for the session may end with it
+	if !w.joined && !w.isBorrowed() { // steps are one database transaction, whose locks for the session may end with it
 		exchange += `, pg_advisory_unlock_all()`
 	}
 	p.before = p.before.do(exchange, w.placeholder, key)
