@@ -36,7 +36,7 @@ func TestAPartTakesOneMessageForEachStatementAndThreeMore(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	const ofTheClient = 4 // the replies to hello and run, the try and the announce
-	if reply.Error != nil || len(heard)-ofTheClient != len(part)+3 {
+	if reply.Error != nil || len(heard)-ofTheClient != 2+3 {
 		t.Errorf("the error is %v, and the library was sent:\n%s", reply.Error, strings.Join(heard, "\n"))
 	}
 	h.want("ab")
@@ -58,5 +58,26 @@ func TestAResultThatTheStoreDistrustsCannotDecline(t *testing.T) {
 	})
 	if reply.Error == nil || reply.Error.Cause != "conflict" {
 		t.Errorf("the error is %+v, and should be a conflict", reply.Error)
+	}
+}
+
+// The library has told the application that its BEGIN or COMMIT succeeded.
+func TestAQueryThatNobodyWaitsForFailsItsScopeIfItHadAnythingToSay(t *testing.T) {
+	fewAtOnce(t)
+	h := newHosted(t)
+	h.start()
+	for _, script := range [][]string{{insert("a"), insert("b")}, {insert("a"), "BEGIN", "SELECT 1 / 0", "COMMIT"}} {
+		err := h.exec(func(s *reference.Scope) error {
+			conn, last := s.Conn(), len(script)-1
+			for _, statement := range script[:last] {
+				_, _, _ = conn.Query(statement)
+			}
+			conn.Tell(script[last])
+			return nil
+		})
+		if !strings.Contains(fmt.Sprint(err), "did not wait") {
+			t.Errorf("after %q, Exec = %v", script, err)
+		}
+		h.want("")
 	}
 }

@@ -36,6 +36,9 @@ var (
 // InTransaction reports whether the client has begun a database transaction, and not ended it.
 func (g *Guest) InTransaction() bool { return g.guest.InTransaction() }
 
+// CommitIsQuiet reports, to the function that Do calls, whether a COMMIT would have nothing to tell the client if the statement succeeded.
+func (g *Guest) CommitIsQuiet() bool { return g.InTransaction() && g.guest.CommitMayWait() }
+
 // Status is what the server would say of the client's own transaction: I for none, T for one that is open, and E for one that has failed.
 func (g *Guest) Status() byte {
 	switch {

@@ -103,6 +103,7 @@ type Conn struct {
 	State  string // of its own database transaction: I, T or E
 	scope  *Scope
 	number uint64
+	quiet  bool // a COMMIT needs no reply
 }
 
 // Conn returns a new connection.
@@ -116,6 +117,12 @@ type outcome struct {
 // Query runs a statement, and returns its tag and its rows' values as text.
 func (c *Conn) Query(sql string, args ...any) (tag string, values []string, err error) {
 	request := stream.Request{Op: "query", Scope: c.scope.Token, Conn: c.number, Text: sql}
+	isFirst, isQuiet := !c.scope.queried.Swap(true), c.quiet
+	if c.quiet = false; isFirst && sql == "BEGIN" || isQuiet && sql == "COMMIT" {
+		c.State = map[string]string{"BEGIN": "T", "COMMIT": "I"}[sql]
+		c.Tell(sql)
+		return sql, nil, nil
+	}
 	for _, arg := range args {
 		if text, ok := arg.(string); ok && strings.Contains(strings.ToLower(sql), "set_config") {
 			request.Strings = append(request.Strings, text)
@@ -134,19 +141,24 @@ func (c *Conn) Query(sql string, args ...any) (tag string, values []string, err 
 				last.Store(&outcome{tag, values})
 				return nil, err
 			}) && event.Final {
-				l.deliver(&stream.Message{ID: event.ID, State: event.State})
+				l.deliver(&stream.Message{ID: event.ID, State: event.State, Quiet: event.Quiet})
 			}
 		}()
 	})
 	if err != nil {
 		return "", nil, err
 	}
-	if c.State = reply.State; reply.Error != nil {
+	if c.State, c.quiet = reply.State, reply.Quiet; reply.Error != nil {
 		return "", nil, &pgconn.PgError{Code: reply.Error.Cause, Message: reply.Error.Message}
 	} else if ran := last.Load(); ran != nil {
 		return ran.tag, ran.values, nil
 	}
 	return reply.Text, nil, nil
+}
+
+// Tell sends a statement that needs no reply.
+func (c *Conn) Tell(sql string) {
+	c.scope.link.out.Send(&stream.Request{Op: "query", Scope: c.scope.Token, Conn: c.number, Text: sql})
 }
 
 // Text is [Conn.Query] on a plain connection.

@@ -13,10 +13,11 @@ type Scope struct {
 	Client string       // in a handler
 	Trace  stream.Trace // in a handler of payloads
 
-	link   *link
-	conns  atomic.Uint64
-	values map[string][]byte
-	idle   bool
+	link    *link
+	conns   atomic.Uint64
+	queried atomic.Bool
+	values  map[string][]byte
+	idle    bool
 }
 
 // Decline returns an error that votes no, and gives the client the reason.

@@ -29,11 +29,8 @@ func (c *connection) transact(r *Request) *Error {
 		return malformed(`only exec and run take "key" and "readYourWrites"`)
 	case r.Ops != nil && r.Op != "exec" && r.Op != "commit":
 		return malformed(`only commit and exec take "ops"`)
-	case !c.hasRoom() && (asks || r.Key != nil): // any other answer would say that the key is free
-		return &Error{Kind: Unknown, Tx: r.Tx, Message: "the agent is stopping, or has too many requests in progress: ask again"}
 	case !c.hasRoom():
-		return &Error{Kind: Refused, Cause: "busy", RetryAfterMs: busyRetryAfter.Milliseconds(),
-			Message: "transaction refused, nothing happened: the agent is stopping, or has too many requests in progress"}
+		return turnedAway(r, "", "the agent is stopping, or has too many requests in progress")
 	}
 	c.spawn(func() {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
@@ -44,13 +41,38 @@ func (c *connection) transact(r *Request) *Error {
 		if asks {
 			c.reply(r, c.ask(ctx, r))
 		} else {
-			c.reply(r, c.carryOut(ctx, r))
+			c.reply(r, c.restrain(ctx, r))
 		}
 	})
 	return nil
 }
 
-func (c *connection) carryOut(ctx context.Context, r *Request) *Message {
+// restrain carries a transaction out, unless one of its services has no room for it.
+func (c *connection) restrain(ctx context.Context, r *Request) *Message {
+	p, services := &pass{restraint: c.restraint}, make([]string, len(r.Ops))
+	for i, op := range r.Ops {
+		services[i] = op.Service
+	}
+	if full, ok := p.enter(services...); !ok {
+		return &Message{Error: turnedAway(r, full, errRestrained(full).Error())}
+	}
+	m := c.carryOut(ctx, r, p)
+	if e := m.Error; e != nil && e.Kind == Aborted && e.Cause == "busy" && r.Op != "run" { // whose calls have each been noted
+		p.noteBusy(e.Service)
+	}
+	p.leave(m.Error == nil)
+	return m
+}
+
+// turnedAway answers a request for which there is no room.
+func turnedAway(r *Request, service, why string) *Error {
+	if r.Op == "lookup" || r.Op == "await" || r.Key != nil { // any other answer would say that the key is free
+		return &Error{Kind: Unknown, Tx: r.Tx, Message: why + ": ask again"}
+	}
+	return &Error{Kind: Refused, Cause: "busy", Service: service, RetryAfterMs: busyRetryAfter.Milliseconds(), Message: "transaction refused, nothing happened: " + why}
+}
+
+func (c *connection) carryOut(ctx context.Context, r *Request, p *pass) *Message {
 	ops := make([]keelwright.Op, len(r.Ops))
 	for i, op := range r.Ops {
 		ops[i] = OpFor(op.Service, op.Payload)
@@ -69,7 +91,7 @@ func (c *connection) carryOut(ctx context.Context, r *Request) *Message {
 	case "exec":
 		return resultOf(c.Client.Exec(ctx, ops, opts...))
 	}
-	return resultOf(c.Client.Run(keelwright.Outside(ctx), func(ctx context.Context) error { return c.try(ctx, r) }, opts...))
+	return resultOf(c.Client.Run(keelwright.Outside(ctx), func(ctx context.Context) error { return c.try(ctx, r, p) }, opts...))
 }
 
 func resultOf(r keelwright.Result, err error) *Message {
@@ -100,8 +122,8 @@ func (c *connection) ask(ctx context.Context, r *Request) *Message {
 }
 
 // try has the library run the function of Run once.
-func (c *connection) try(ctx context.Context, run *Request) error {
-	s := c.scopes.add(ctx, c, clientTry, c.enlist(ctx))
+func (c *connection) try(ctx context.Context, run *Request, p *pass) error {
+	s := c.scopes.add(ctx, c, clientTry, p, (*scope).enlist)
 	c.send(&Message{ID: run.ID, Event: "try", Scope: s.token})
 	end := c.await(s, ctx.Done())
 	if end.err != nil {

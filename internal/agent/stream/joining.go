@@ -35,7 +35,7 @@ func (c *connection) join(r *Request) *Error {
 			c.reply(r, refusal(err))
 			return
 		}
-		s := c.scopes.add(ctx, c, joinedRequest, c.enlist(ctx))
+		s := c.scopes.add(ctx, c, joinedRequest, nil, (*scope).enlist)
 		c.reply(r, &Message{Scope: s.token, Loan: call.Work().(*work).loanNumber(), Service: shard.Service(call.Service()), Client: keelwright.ClientName(ctx)})
 		end := c.await(s, limit.Done())
 		receipts, _ := call.End(end.err) // they carry any error to the caller
@@ -83,6 +83,9 @@ func (s *scope) call(r *pending) *Message {
 	if s.kind == payloadHandler {
 		return &Message{Error: malformed("a handler of payloads cannot call further services")}
 	}
+	if err := s.approach(r.Service); err != nil {
+		return &Message{Error: callError(r.Service, err)}
+	}
 	caller := keelwright.From(s.ctx)
 	op := OpFor(r.Service, nil)
 	r.Service = op.Service
@@ -119,6 +122,9 @@ func (s *scope) called(r *pending) *Message {
 	reply := propagation.Reply{Receipts: r.Receipts, Refusal: propagation.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
 	if o.route.Again(reply) {
 		return o.next(&Message{Again: true}, s.owner.ShardHosts)
+	}
+	if reply.Refusal == propagation.Unavailable {
+		s.pass.noteBusy(o.service)
 	}
 	receipts, err := reply.Outcome(o.service)
 	o.done(receipts, err)

@@ -14,6 +14,8 @@ const refusedState = "25000"
 
 var errNotLent = malformed(`the library had not said that it "lends" connections when this transaction's work began: give it the application's pool before it serves`)
 
+var errNeedsID = errors.New(`the service's library did not wait for the result of a query that has one: it must give that an "id"`)
+
 // A guest is what the application takes for one connection to its database.
 type guest struct {
 	sync.Mutex
@@ -38,7 +40,7 @@ func (s *scope) borrow(*pending) *Message {
 }
 
 func (s *scope) enterLent() (context.Context, *keelwright.Call, *work, error) {
-	ctx, call, w, err := s.enter()
+	ctx, call, w, err := s.enter(s)
 	if err == nil && w.loan == nil {
 		err = errNotLent
 	}
@@ -51,7 +53,11 @@ func (s *scope) query(r *pending) *Message {
 	g := found.(*guest)
 	g.Lock()
 	defer g.Unlock()
+	hadFailed := g.state() == "E"
 	tag, err := s.runQuery(g, r)
+	if err == nil && r.ID == 0 && hadFailed {
+		err = errNeedsID
+	}
 	if err != nil {
 		return &Message{State: g.state(), Error: s.databaseError(err)}
 	}
@@ -80,11 +86,15 @@ func (s *scope) runQuery(g *guest, r *pending) (tag string, err error) {
 		args[i] = text
 	}
 	return g.Do(r.Text, args, w.loan.Status, func(ctx context.Context, final bool) error {
+		if r.ID == 0 {
+			return errNeedsID
+		}
 		run := &Message{ID: r.ID, Event: "run", Loan: w.loan.number, Final: final}
 		if final {
 			if run.State = "I"; g.InTransaction() {
 				run.State = "T"
 			}
+			run.Quiet = g.CommitIsQuiet()
 			r.mayGoOn()
 			w.loan.finalRun.Store(r)
 		}

@@ -48,16 +48,17 @@ type Server struct {
 	Client  *keelwright.Client  // nil if the agent submits nothing; dialled with [ClientTrace]
 	Service *keelwright.Service // nil if it takes no part; serves the result of [Server.Store]
 
-	logger   *slog.Logger
-	scopes   scopes
-	handlers handlers
-	busy     atomic.Int64 // requests in progress, on all connections
-	stopping atomic.Bool
+	logger    *slog.Logger
+	scopes    scopes
+	handlers  handlers
+	restraint *restraint
+	busy      atomic.Int64 // requests in progress, on all connections
+	stopping  atomic.Bool
 }
 
 // NewServer returns a server with neither a client nor a service.
 func NewServer(logger *slog.Logger) *Server {
-	s := &Server{logger: logger}
+	s := &Server{logger: logger, restraint: newRestraint()}
 	// A token that a library kept from before a restart must not name a new scope.
 	s.scopes.prefix, s.scopes.open = rand.Text()[:12]+"-", map[string]*scope{}
 	s.handlers.of, s.handlers.changed = map[string][]*connection{}, time.Now()

@@ -111,7 +111,7 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // turns away any later statement
-	s := c.scopes.add(ctx, c, payloadHandler, func() (context.Context, *keelwright.Call, *work, error) {
+	s := c.scopes.add(ctx, c, payloadHandler, nil, func(*scope) (context.Context, *keelwright.Call, *work, error) {
 		return ctx, keelwright.CallFrom(ctx), w, nil
 	})
 	c.send(&Message{Event: "handle", Scope: s.token, Loan: w.loanNumber(), Service: shard.Service(req.Service), Payload: req.Payload,

@@ -6,7 +6,7 @@ import pg from "pg";
 import { EndedError, UsageError } from "./errors.js";
 import { Query, type QueryMethod } from "./query.js";
 import type { Scope } from "./scope.js";
-import type { Message } from "./wire.js";
+import type { Message, Request } from "./wire.js";
 
 /** The methods by which pg hands a server's messages to a query object. */
 const objectHandlers = [
@@ -24,6 +24,7 @@ export class JoinedClient extends EventEmitter {
   readonly #number = ++count;
   #last: Promise<unknown> = Promise.resolve();
   #state = "I";
+  #quiet = false; // a COMMIT needs no reply
   #released = false;
   #closed = false;
 
@@ -104,8 +105,9 @@ export class JoinedClient extends EventEmitter {
       });
     };
     const request = { op: "query", scope: token, conn: this.#number, text: query.text, strings: query.strings };
-    const reply = await link.request(request, onRun).catch((error) => Promise.reject(this.#scope.fail(error)));
+    const reply = await (this.#tell(query, request) ?? link.request(request, onRun).catch((error) => Promise.reject(this.#scope.fail(error))));
     this.#state = reply?.state ?? this.#state;
+    this.#quiet = reply?.quiet ?? false;
     const tag = reply?.text && { command: reply.text.split(" ")[0], rowCount: null, oid: null, rows: [], fields: [] };
     if (reply && !reply.error && !(query.isObject && tag)) return tag || result;
     if (failure && (failure.code ?? "") === (reply?.error?.cause ?? "")) {
@@ -115,6 +117,15 @@ export class JoinedClient extends EventEmitter {
     const error = tag ? new UsageError({ message: `${tag.command} cannot be sent as a query object: send its text` }) : errorIn(reply);
     if (query.isObject && runs === 0) tell(query.args[0], error);
     throw error;
+  }
+
+  /** Sends a statement whose reply is known beforehand, and returns that reply. It does nothing with any other. */
+  #tell(query: Query, request: Request): Message | undefined {
+    const known = !this.#scope.hasQueried ? { text: "BEGIN", state: "T" } : this.#quiet ? { text: "COMMIT", state: "I" } : undefined;
+    this.#scope.hasQueried = true;
+    if (!known || query.isObject || /^(\w+);?$/.exec(query.text)?.[1]?.toUpperCase() !== known.text) return;
+    this.#scope.link.send(request);
+    return known;
   }
 }
 

@@ -99,6 +99,7 @@ class Guest:
         self._scope, self._loan, self._number = scope, loan, next(_numbers)
         self._one_at_a_time = asyncio.Lock() if loan.loop else threading.Lock()
         self._closed = False
+        self._quiet = False  # a COMMIT needs no reply
         self._blocks = 0  # of transaction()
         self._notice_handlers: list[Any] = []
         self._notify_handlers: list[Any] = []  # the server sends none within a transaction
@@ -264,11 +265,18 @@ class Guest:
         if scope.interrupted:  # the agent may still be holding that request's turn
             raise psycopg.OperationalError("the Keelwright transaction has failed, since a step, a call or a statement was interrupted")
         request = {"op": "query", "scope": scope.token, "conn": self._number, "text": text, "strings": strings}
+        known = "COMMIT" if self._quiet else None if scope.has_queried else "BEGIN"  # to succeed
+        scope.has_queried, self._quiet = True, False
         with scope.asking():
+            if text == known:
+                scope.link.send(request, may_wait=text == "BEGIN")
+                self.status = TransactionStatus.INTRANS if text == "BEGIN" else TransactionStatus.IDLE
+                return text
             messages = scope.link.request_async(request) if loan.loop else scope.link.request(request)
             while (message := await settled(messages.get())) and "event" in message:
                 if message["event"] == "run" and loan.ran(raised := await self._run(run)) and message.get("final"):
                     scope.link.forget(message["id"])
+                    self._quiet = message.get("quiet", False)
                     break
         if message and "state" in message:
             self.status = _STATUSES[message["state"]]

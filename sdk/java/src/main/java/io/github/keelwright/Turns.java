@@ -20,6 +20,7 @@ final class Turns {
   private final Scope scope;
   private final long number = NUMBERS.incrementAndGet();
   private volatile boolean inTransaction;
+  private boolean quiet; // a COMMIT needs no reply
 
   Turns(Scope scope) throws SQLException {
     this.scope = scope;
@@ -53,6 +54,13 @@ final class Turns {
   /** Returns what the driver's call returned in its last turn, or {@link #NOT_RUN}. */
   Object run(String sql, List<String> parameters, Statement statement, Scope.Body<Object, SQLException> call) throws SQLException {
     ObjectNode query = Link.message("query").put("conn", number).put("text", sql);
+    String known = scope.isFirstQuery() ? "BEGIN" : quiet && !scope.hasEnded() ? "COMMIT" : null; // to succeed
+    quiet = false;
+    if (sql.equals(known)) {
+      scope.link.send(query.put("scope", scope.token));
+      inTransaction = sql.equals("BEGIN");
+      return NOT_RUN;
+    }
     parameters.forEach(query.putArray("strings")::add);
     var last = new Object() {
       Object result = NOT_RUN;
@@ -66,6 +74,7 @@ final class Turns {
         last.failure = e;
       }
     });
+    quiet = reply.path("quiet").asBoolean();
     inTransaction = reply.has("state") ? !reply.get("state").asText().equals("I") : inTransaction;
     if (reply.has("error") && (last.failure == null || !Loan.stateOf(last.failure).equals(reply.at("/error/cause").asText()))) {
       SQLException overriding = errorIn(reply);

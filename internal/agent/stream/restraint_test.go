@@ -1,0 +1,86 @@
+package stream_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/agent/reference"
+	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/keelwrighttest"
+)
+
+// A crowdedStore has no room for work while it is full.
+type crowdedStore struct {
+	idleStore
+	full  atomic.Bool
+	asked atomic.Int32
+}
+
+func (s *crowdedStore) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	if s.asked.Add(1); s.full.Load() {
+		return nil, keelwright.ErrNoRoom
+	}
+	return s.idleStore.Begin(ctx, service, info)
+}
+
+func TestTheAgentItselfRefusesTheExcessOfABusyServiceAndNothingElse(t *testing.T) {
+	cluster, yard := keelwrighttest.New(t), new(crowdedStore)
+	cluster.Serve(yard, "yard")
+	cluster.Serve(new(idleStore), "vessel")
+	socket, _ := serve(t, cluster)
+	lib := connect(t, socket, nil)
+	exec := func(service string, key *stream.Key) *stream.Error {
+		return lib.Do(stream.Request{Op: "exec", Ops: []stream.Op{{Service: service}}, Key: key}, nil).Error
+	}
+	// Each of these has a place at the yard until its function returns.
+	var within func(n int, then func())
+	within = func(n int, then func()) {
+		if n == 0 {
+			then()
+			return
+		}
+		returned := make(chan struct{})
+		lib.Do(stream.Request{Op: "run", TimeoutMs: 60_000}, func(s *reference.Scope) error {
+			defer close(returned)
+			_, err := s.Step("yard", nil)
+			within(n-1, then)
+			return err
+		})
+		<-returned
+	}
+
+	yard.full.Store(true)
+	within(2, func() {
+		if e := exec("yard", nil); e == nil || e.Kind != stream.Aborted {
+			t.Errorf("after only two refusals, a transaction got %+v", e)
+		}
+	})
+	for range 30 {
+		exec("yard", nil)
+	}
+	within(2, func() {
+		asked := yard.asked.Load()
+		if e := exec("yard", nil); e == nil || e.Kind != stream.Refused || e.Cause != "busy" || e.Service != "yard" {
+			t.Errorf("the excess got %+v", e)
+		}
+		if e := exec("yard", &stream.Key{Service: "vessel", Key: "k"}); e == nil || e.Kind != stream.Unknown {
+			t.Errorf("with a key that was not looked up, it got %+v", e)
+		}
+		heedless := lib.Do(stream.Request{Op: "run"}, func(s *reference.Scope) error {
+			_, _ = s.Step("yard", nil)
+			_, err := s.Step("vessel", nil)
+			return err
+		})
+		if e := heedless.Error; e == nil || e.Kind != stream.Aborted || e.Cause != "busy" || yard.asked.Load() != asked {
+			t.Errorf("a function that ignored the refusal got %+v, and the yard was asked %d times", e, yard.asked.Load()-asked)
+		}
+		if e := exec("vessel", nil); e != nil {
+			t.Errorf("a transaction of another service got %+v", e)
+		}
+	})
+	if yard.full.Store(false); exec("yard", nil) != nil {
+		t.Error("nothing commits once the yard has room again")
+	}
+}
