@@ -10,12 +10,13 @@ import (
 )
 
 // Each server keeps its default as to the binary log, which MySQL writes and MariaDB does not.
+// MySQL's threads for its redo log spin, which on cores that it shares took a third of the floor's CPU, so they are off.
 var (
 	mariaDB = xaEngine(localdb.MariaDB, "information_schema", "innodb_log_file_size=512M")
-	mySQL   = xaEngine(localdb.MySQL, "performance_schema", "innodb_redo_log_capacity=512M")
+	mySQL   = xaEngine(localdb.MySQL, "performance_schema", "innodb_redo_log_capacity=512M", "innodb_log_writer_threads=OFF")
 )
 
-func xaEngine(kind localdb.Kind, statusSchema, logSize string) *engine {
+func xaEngine(kind localdb.Kind, statusSchema string, logSettings ...string) *engine {
 	status := `SELECT variable_value FROM ` + statusSchema + `.global_status WHERE variable_name = `
 	return &engine{
 		driver:     "mysql",
@@ -25,8 +26,8 @@ func xaEngine(kind localdb.Kind, statusSchema, logSize string) *engine {
 		flushes:    status + `'INNODB_DATA_FSYNCS'`,
 		statements: status + `'QUERIES'`,
 		start: func(settings) (*localdb.Server, error) {
-			return localdb.New(kind, "max_connections=2000", "innodb_buffer_pool_size=1G", logSize,
-				"innodb_flush_log_at_trx_commit=1", "character_set_server=utf8mb4", "transaction_isolation=READ-COMMITTED")
+			return localdb.New(kind, append(logSettings, "max_connections=2000", "innodb_buffer_pool_size=1G",
+				"innodb_flush_log_at_trx_commit=1", "character_set_server=utf8mb4", "transaction_isolation=READ-COMMITTED")...)
 		},
 		dsn: func(dir, database string) string { return localdb.Address{Kind: kind, Dir: dir}.DSN(database) },
 		create: func(s *server, database string, with settings) error {
