@@ -179,11 +179,11 @@ func TestALoanBeginsQuicklyOnlyOnASessionThatStillHasItsPlans(t *testing.T) {
 	t.Parallel()
 	db := dialect.Database(t)
 	store, l := open(t, db.DSN, postgres.NoHandler), lend(t, db.DSN)
-	for i, between := range []string{``, `SELECT 1`, `DISCARD ALL`, `SELECT 1`} {
+	for i, between := range []string{``, ``, `SELECT 1`, `DISCARD ALL`, ``, `SELECT 1`} { // a second loan leaves the plans
 		_, err := l.Run(t.Context(), between)
 		l.sent = ""
 		sqltest.Check(t, errors.Join(err, l.book(t, store, insertAny)))
-		if opening, _, _ := strings.Cut(l.sent, insertAny); strings.Contains(opening, "pg_lock_status") != (i%2 == 0) {
+		if opening, _, _ := strings.Cut(l.sent, insertAny); strings.Contains(opening, "pg_lock_status") != (i%3 < 2) {
 			t.Errorf("after %q, the loan began with %s", between, opening)
 		}
 	}
@@ -194,7 +194,7 @@ func TestALoanBeginsQuicklyOnlyOnASessionThatStillHasItsPlans(t *testing.T) {
 	if _, err := l.Run(t.Context(), `BEGIN; `+insertAny); err != nil || !strings.Contains(fmt.Sprint(l.book(t, store)), "before a connection goes back") {
 		t.Errorf("the application could not write (%v), or its open transaction was not refused", err)
 	}
-	db.WantTotal(4)
+	db.WantTotal(6)
 }
 
 func TestAQuickLoanReleasesNoLockThatTheApplicationHadLeft(t *testing.T) {
@@ -209,7 +209,9 @@ func TestAQuickLoanReleasesNoLockThatTheApplicationHadLeft(t *testing.T) {
 			db := dialect.Database(t)
 			db.Do(`CREATE FUNCTION locking() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(34)'`)
 			store, l := open(t, db.DSN, postgres.NoHandler), lend(t, db.DSN)
-			sqltest.Check(t, errors.Join(l.book(t, store, statements...), l.book(t, store, statements...))) // the second is quick
+			for range 3 { // of which the last is quick
+				sqltest.Check(t, l.book(t, store, statements...))
+			}
 			_, err := l.Run(t.Context(), `SELECT pg_advisory_lock(33)`)
 			sqltest.Check(t, err)
 			err = l.book(t, store, statements...)

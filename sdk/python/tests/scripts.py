@@ -1,4 +1,4 @@
-"""What the two test applications of `keelwright conform library` share. docs/reference/agent.md specifies them."""
+"""What the two test applications of `keelwright conform library` share. internal/agent/conform/library/README.md specifies them."""
 
 import os
 from typing import Any

@@ -1,5 +1,5 @@
 // Package script is the small language in which the libraries' conformance suite tells a test application
-// what to do. docs/reference/agent.md defines it for the authors of those applications.
+// what to do. internal/agent/conform/library/README.md defines it for the authors of those applications.
 package script
 
 import (
