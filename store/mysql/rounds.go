@@ -10,6 +10,7 @@ import (
 // busier the server is, the more callers share each, and an idle one answers at once.
 type rounds[Q, A any] struct {
 	answer func([]Q) (A, error)
+	pace   *pace // nil if each round begins as soon as it can
 
 	mu      sync.Mutex
 	next    *round[Q, A]
@@ -33,6 +34,8 @@ func (r *rounds[Q, A]) ask(ctx context.Context, question Q) (answer A, _ error) 
 	if ours.questions = append(ours.questions, &question); !r.running {
 		r.running = true
 		go r.run()
+	} else if r.pace != nil {
+		r.pace.noteCaller(len(ours.questions))
 	}
 	r.mu.Unlock()
 	select {
@@ -56,6 +59,9 @@ func (r *rounds[Q, A]) run() {
 func (r *rounds[Q, A]) take() (now *round[Q, A], questions []Q) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.next != nil && r.pace != nil {
+		r.pace.gather(&r.mu, func() int { return len(r.next.questions) })
+	}
 	if now, r.next = r.next, nil; now != nil {
 		for _, q := range now.questions {
 			questions = append(questions, *q)
