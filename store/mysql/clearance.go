@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
@@ -57,7 +58,7 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	}
 	latest := s.surveyed.Load()
 	var now reading
-	steps := now.steps(s.flavor, latest, true)
+	steps := now.steps(s, latest)
 	if works != nil {
 		var series, below string
 		c.floors = map[string]string{}
@@ -75,8 +76,12 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 		retire(conn)
 		return c, errReadOnly
 	}
+	if err != nil {
+		return c, err
+	}
 	if c.life = now.life; now.confirms(latest) {
 		c.current = latest
+		s.cleared.Store(new(time.Now()))
 	}
-	return c, err
+	return c, s.flavor.check(now.server)
 }

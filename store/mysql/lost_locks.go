@@ -25,7 +25,7 @@ var errLostLocks = fmt.Errorf("%w: the server has restarted or failed over, and 
 // noteLocks returns the statement that writes that row. Its key is no part's, but is pruned with this one's.
 func (w *work) noteLocks(part keelwright.Part) string {
 	service := sha256.Sum256([]byte(part.Service))
-	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, w.global, w.life)
+	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, w.global, w.session.life)
 }
 
 // checkLocks comes before the use of each new connection for a handler, since no connection outlives its server.

@@ -57,6 +57,7 @@ type session struct {
 	inBatch     atomic.Bool // of the store's own
 
 	// These are for a connection that runs the application's SQL, and belong to whoever has taken it from the pool.
+	life         uint64 // see serverLife; 0 until it has been read
 	isolation    string // the level that was chosen for the session, if any
 	serversLevel string // the server's default, when it was last read
 	limits       string // assignments that give it its first limits on rows

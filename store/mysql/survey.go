@@ -41,23 +41,22 @@ const migrationCounters = `'COM_CREATE_TABLE', 'COM_ALTER_TABLE', 'COM_RENAME_TA
 // A reading is what the server says of a survey.
 type reading struct {
 	version
-	sameStages, readOnly bool
+	server
+	sameStages bool
 }
 
 // steps make one. To count the migrations is the dear part.
-func (r *reading) steps(f *flavor, of *survey, counts bool) []step {
-	stages := "TRUE"
+func (r *reading) steps(s *Store, of *survey) []step {
+	f, stages := s.flavor, "TRUE"
 	for id, stage := range of.running {
 		stages += fmt.Sprintf(` AND EXISTS (SELECT 1 FROM information_schema.processlist WHERE %s = %s AND %s = X'%x')`, f.queryID, id, processStage, stage)
 	}
-	steps := []step{ask(`SELECT `+serverLife+`, CAST(CONCAT_WS(' ', `+f.engineRule+`, @@`+f.semiSync("enabled")+`) AS BINARY) AS settings, `+stages+`, @@read_only`,
-		&r.life, &r.settings, &r.sameStages, &r.readOnly)}
-	if counts {
-		var count int64
-		steps = append(steps, step{text: `SHOW GLOBAL STATUS WHERE variable_name IN (` + migrationCounters + `)`,
-			columns: []any{new(sql.RawBytes), &count}, each: func() { r.migrations += count }})
+	var count int64
+	return []step{
+		ask(`SELECT `+serverLife+`, CAST(CONCAT_WS(' ', `+f.engineRule+`, @@`+f.semiSync("enabled")+`) AS BINARY) AS settings, `+stages+`, `+s.serverColumn,
+			&r.life, &r.settings, &r.sameStages, &r.server),
+		{text: `SHOW GLOBAL STATUS WHERE variable_name IN (` + migrationCounters + `)`, columns: []any{new(sql.RawBytes), &count}, each: func() { r.migrations += count }},
 	}
-	return steps
 }
 
 func (r *reading) confirms(s *survey) bool {
@@ -89,7 +88,7 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	defer conn.Close()
 	r := surveyor{ctx: ctx, conn: conn, flavor: s.flavor, survey: &survey{running: map[string]string{}, fragile: map[string]string{}}}
 	var now reading
-	if err := s.flavor.together(ctx, conn, nil, now.steps(s.flavor, r.survey, true)...); err != nil && !isLacking(err) {
+	if err := s.flavor.together(ctx, conn, nil, now.steps(s, r.survey)...); err != nil && !isLacking(err) {
 		return nil, err
 	}
 	r.version = now.version
