@@ -18,7 +18,7 @@ type pace struct {
 }
 
 const (
-	gapPerPart, longestGap = 2 * time.Millisecond, 10 * time.Millisecond
+	gapPerPart, longestGap = 2 * time.Millisecond, 20 * time.Millisecond
 	enoughCallers          = 6
 
 	// Parts that queue for one row come to their votes one at a time, and a wait would only keep the row for longer.

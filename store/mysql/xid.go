@@ -16,9 +16,10 @@ import (
 
 // The formats of our XA transactions' names.
 const (
-	formatID     = 0x4b45454c // "KEEL", for a part
-	workFormatID = 0x4b454557 // "KEEW", for work
-	fullFormatID = 0x4b454552 // "KEER", for a part and its roster
+	formatID      = 0x4b45454c // "KEEL", for a part
+	workFormatID  = 0x4b454557 // "KEEW", for work
+	fullFormatID  = 0x4b454552 // "KEER", for a part and its roster
+	shortFormatID = 0x4b454543 // "KEEC", for a part and the codes of its roster; see abbreviate.go
 )
 
 // xidHalf is the most bytes in each of a name's two strings.
@@ -30,9 +31,9 @@ const xidHalf = 64
 // the greatest format and lengths, and begins with one of the greatest bytes, which stands for its format. InnoDB keeps a format in 32 bits, with no sign.
 const greatestFormatID = math.MaxUint32
 
-var formatsByByte = []int64{formatID, workFormatID, fullFormatID} // from 0xff down
+var formatsByByte = []int64{formatID, workFormatID, fullFormatID, shortFormatID} // from 0xff down
 
-// name returns the operand of XA statements, which take no parameters. Only in a full name may the data end with a zero.
+// name returns the operand of XA statements, which take no parameters. Only in a name with a roster may the data end with a zero.
 func (s *Store) name(format int64, global, branch string) string {
 	if s.flavor.misordersNames {
 		var data [2 * xidHalf]byte
@@ -47,12 +48,12 @@ func spell(format int64, global, branch string) string {
 	return fmt.Sprintf("X'%x', X'%x', %d", global, branch, format)
 }
 
-// unwrap returns the format and the two strings, as one, that name was given. A full name keeps its padding.
+// unwrap returns the format and the two strings, as one, that name was given. A name with a roster keeps its padding.
 func unwrap(format int64, data string) (int64, string) {
 	if format != greatestFormatID || len(data) != 2*xidHalf || math.MaxUint8-int(data[0]) >= len(formatsByByte) {
 		return format, data
 	}
-	if format = formatsByByte[math.MaxUint8-data[0]]; format == fullFormatID {
+	if format = formatsByByte[math.MaxUint8-data[0]]; format == fullFormatID || format == shortFormatID {
 		return format, data[1:]
 	}
 	return format, strings.TrimRight(data[1:], "\x00")
@@ -74,12 +75,15 @@ func (s *Store) fullXID(part keelwright.Part, roster []byte) string {
 		text += part.Service
 	}
 	start := strings.Index(text, part.Service)
-	name := s.shortScope + string(part.Tx[:]) + string([]byte{byte(len(roster)), byte(start), byte(start + len(part.Service))}) + text
+	return s.nameIfItFits(fullFormatID, s.shortScope+string(part.Tx[:])+string([]byte{byte(len(roster)), byte(start), byte(start + len(part.Service))})+text)
+}
+
+func (s *Store) nameIfItFits(format int64, name string) string {
 	if len(name) >= 2*xidHalf {
 		return ""
 	}
 	cut := min(len(name), xidHalf)
-	return s.name(fullFormatID, name[:cut], name[cut:])
+	return s.name(format, name[:cut], name[cut:])
 }
 
 // parseFullXID takes such a name without its scope.
@@ -114,8 +118,9 @@ func (s *Store) busyLock(session string) string {
 
 // A listing is what the server's list of prepared transactions says of one.
 type listing struct {
-	xid    string
-	roster []byte // nil unless the name has it
+	xid          string
+	roster       []byte // nil unless the name has it
+	abbreviation string // of that, if the name has one
 }
 
 // listed returns the store's prepared transactions, attached or not.
@@ -142,7 +147,12 @@ func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright
 			}
 		case strings.HasPrefix(data, s.shortScope) && format == fullFormatID:
 			if part, roster, ok := parseFullXID(data[len(s.shortScope):]); ok {
-				xids[part] = listing{xid, roster}
+				xids[part] = listing{xid: xid, roster: roster}
+				return
+			}
+		case strings.HasPrefix(data, s.shortScope) && format == shortFormatID:
+			if part, abbreviation, ok := parseShortXID(data[len(s.shortScope):]); ok {
+				xids[part] = listing{xid: xid, abbreviation: abbreviation}
 				return
 			}
 		default:
