@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +25,9 @@ type survey struct {
 	unfit   error             // why no part may be prepared
 	fragile map[string]string // by quoted name, the tables that a prepared transaction would spoil, and how
 	code    code
+
+	judged      sync.Map // see judge
+	judgedBytes atomic.Int64
 }
 
 // A version changes when a statement begins that could change a survey, and when a setting does.
