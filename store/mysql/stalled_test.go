@@ -147,13 +147,7 @@ func TestAPartIsRecoveredWhileTwoSessionsOptimize(t *testing.T) {
 	work, err := first.Begin(ctx, worked.Service, keelwright.WorkInfo{})
 	sqltest.Check(t, err)
 	sqltest.Check(t, errors.Join(work.Call(ctx, worked), work.Prepare(ctx, worked), first.Prepare(ctx, whole), first.Prepare(ctx, long), first.Forget(ctx, sqltest.Above), first.Close()))
-	var maintenance []<-chan error
-	for _, table := range []string{"keelwright_fence", "keelwright_work"} {
-		maintenance = append(maintenance, sqltest.Go(func() error { _, err := db.Exec(`OPTIMIZE TABLE ` + table); return err }))
-		sqltest.Eventually(t, "the maintenance has its table", func() bool {
-			return db.Number(dialect.Maintainer(table)) > 0 && atOnce(db, `SELECT 1 FROM `+table+` LIMIT 0`) != nil
-		})
-	}
+	maintenance := optimizeBoth(t, db)
 	db.Do(`OPTIMIZE TABLE keelwright_copy`) // which waits for nobody
 	for _, req := range []keelwright.Request{whole, worked, long} {
 		if record, err := successor.Recover(ctx, req.Part, keelwright.Register{}); err != nil || record.State != keelwright.PartHeld || string(record.Roster) != string(req.Roster) {
@@ -171,4 +165,15 @@ func TestAPartIsRecoveredWhileTwoSessionsOptimize(t *testing.T) {
 	if db.WantTotal(3); db.Number(`SELECT COUNT(*) FROM keelwright_copy`) > 0 {
 		t.Error("the copies were not pruned")
 	}
+}
+
+// optimizeBoth returns once maintenance has both of the tables that a held part may have written.
+func optimizeBoth(t *testing.T, db *sqltest.Database) (maintenance []<-chan error) {
+	for _, table := range []string{"keelwright_fence", "keelwright_work"} {
+		maintenance = append(maintenance, sqltest.Go(func() error { _, err := db.Exec(`OPTIMIZE TABLE ` + table); return err }))
+		sqltest.Eventually(t, "the maintenance has its table", func() bool {
+			return db.Number(dialect.Maintainer(table)) > 0 && atOnce(db, `SELECT 1 FROM `+table+` LIMIT 0`) != nil
+		})
+	}
+	return maintenance
 }
