@@ -2,8 +2,6 @@ package mysql
 
 import (
 	"context"
-	"database/sql"
-	"hash/maphash"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +12,7 @@ import (
 type traces struct {
 	endings   int64  // see [ErrEnded]
 	changes   int64  // to the session. The driver cannot reset one, so after any of these the connection is closed.
-	variables uint64 // likewise; a digest, since a query can assign them too
+	variables string // likewise; a digest, since a query can assign them too
 	refused   bool   // see [flavor.refusals]
 }
 
@@ -54,22 +52,14 @@ func (t *traces) steps(f *flavor, recorded *bool) []step {
 	return []step{ask(f.refusals, &t.refused, recorded), t.counters()}
 }
 
-func (t *traces) readVariables(f *flavor) step {
-	var name, value sql.NullString
-	t.variables = 0
-	return step{text: `SELECT variable_name, variable_value FROM ` + f.userVariables, columns: []any{&name, &value}, each: func() {
-		if value.Valid {
-			t.variables ^= maphash.String(variablesSeed, name.String+"="+value.String)
-		}
-	}}
+func (f *flavor) variablesDigest() string {
+	return `(SELECT BIT_XOR(CAST(CONV(LEFT(SHA2(CONCAT(variable_name, '=', variable_value), 256), 15), 16, 10) AS UNSIGNED)) FROM ` + f.userVariables + `)`
 }
-
-var variablesSeed = maphash.MakeSeed()
 
 // trace comes before a session's first transaction.
 func (t *transaction) trace(ctx context.Context) error {
 	var found traces
-	err := t.run(ctx, found.readVariables(t.store.flavor), found.counters())
+	err := t.run(ctx, ask(`SELECT `+serverLife+`, `+t.store.flavor.variablesDigest(), &t.session.life, &found.variables), found.counters())
 	t.session.expected, t.session.isTraced = found, true
 	return err
 }
