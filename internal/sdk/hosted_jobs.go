@@ -58,7 +58,7 @@ func (x *Step) Execute(ctx context.Context, h *Host, began func(Work)) (reply st
 			return err
 		}
 		if x.Slot == shard.Control {
-			reply.Value, err = h.p.sharding.obey(ctx, w, work, x.Info.Client, x.Data)
+			reply.Value, err = h.obey(ctx, w, work, x.Info.Client, x.Data)
 			return err
 		} else if err := h.p.sharding.fence(ctx, work, x.Slot); err != nil {
 			return err

@@ -3,6 +3,7 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -16,7 +17,8 @@ const (
 )
 
 // obey carries out an order within some work, and returns the step's result.
-func (s *sharding) obey(ctx context.Context, w *openWork, work Work, client string, data []byte) ([]byte, error) {
+func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, data []byte) ([]byte, error) {
+	s := h.p.sharding
 	switch {
 	case s == nil:
 		return nil, Declined("the service has no shards: start it with " + shardedVariable + "=1")
@@ -36,6 +38,8 @@ func (s *sharding) obey(ctx context.Context, w *openWork, work Work, client stri
 	case shard.Export:
 		if o.Offset == 0 {
 			use.page, err = s.change(ctx, tx, o)
+			// The target will call every key free that is in no page, so this waits for all that such an answer does.
+			err = cmp.Or(err, h.p.failovers.vouch())
 		}
 		piece := use.page[min(int(o.Offset), len(use.page)):]
 		return piece[:min(len(piece), shard.PieceBytes)], err

@@ -87,7 +87,7 @@ func (r *run) readStores() error {
 			return nil
 		})
 	}
-	return stores.Wait()
+	return errors.Join(stores.Wait(), r.countShards())
 }
 
 func (r *run) stop(kind scenario.Kind) error {

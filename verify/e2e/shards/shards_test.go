@@ -191,6 +191,7 @@ func holdAndMove(t *testing.T, newBranch func(*testing.T) branch) {
 	m.Report = func(format string, args ...any) {
 		if moved := strings.HasPrefix(format, "moved"); moved && slow.Load() != nil {
 			t.Error("the slot moved while a part held it")
+			release()
 		} else if moved {
 			cancel()
 		} else if strings.Contains(fmt.Sprint(args...), "has not ended") {
