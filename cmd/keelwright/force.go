@@ -30,7 +30,7 @@ So first ask the transaction's client and ALL of its services:
             has applied its part
   --abort   otherwise
 
-Only the services that are connected are told. For one that was away, force it again, the same way.
+The acceptors save the order, and a service that was away is told when it returns.
 Lookups stay unknown, or expired.`,
 		Example: `  keelwright force 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c31d80a6e97c2f45b8d2b7310e6f4a9c5 --abort`,
 		Args:    oneArgument("the transaction's id"),

@@ -79,7 +79,7 @@ func (an *announcer) tell(to *session, id protocol.ID, roster protocol.Roster) b
 	}
 	switch {
 	case d.Outcome == protocol.Undecided:
-		return false
+		return an.repeatOrder(to, id)
 	case d.Outcome == protocol.Expired:
 		an.tellExpired(to, id)
 	case d.Outcome == protocol.Committed:

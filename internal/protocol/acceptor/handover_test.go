@@ -253,3 +253,24 @@ func TestASuccessorKeepsTheFloorsBelowTheListsThatItLacks(t *testing.T) {
 		t.Errorf("the floors are %v, and the list of epoch 2 is missing", floors)
 	}
 }
+
+// A service asks about a part that it lacks, if a list had it just before an operator forced its abort.
+func TestATransactionThatHasBeenForcedHoldsUpNoRetirement(t *testing.T) {
+	const port = 100
+	for _, forced := range []bool{false, true} {
+		b := newBench()
+		b.Connected(0, port, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"port"}})
+		m := protocol.Submit{Ops: []protocol.Op{{Service: "port"}}}
+		id := m.Roster().ID(protocol.Epoch{Series: protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1})
+		if forced {
+			b.hear(1, 1, protocol.Findings{All: []protocol.Finding{{ID: id, Kind: protocol.ForcedAbort}}})
+		}
+		b.hear(1, 1, layoutOf(1, protocol.Retiring, 2))
+		b.Receive(b.now, port, protocol.Ask{ID: id, Roster: m.Roster()})
+		b.run()
+		d, _ := took[protocol.Decision](b)
+		if inDoubt := b.Status().Handover.InDoubt; (inDoubt == 0) != forced || (d.Outcome == protocol.Aborted) != forced {
+			t.Errorf("whether it was forced is %t, the service is told %v, and %d are in doubt", forced, d.Outcome, inDoubt)
+		}
+	}
+}
