@@ -84,5 +84,7 @@ Only to check the whole record before every vote would do better.
 
 ## Two bounds
 
+Both have [since gone](only-a-mark-covers.md).
+
 - An acceptor that is cut off from a service hears of no marks. It drops a commit that 4,096 others have followed in eight different seconds. To miss a loss, the store would have to have every one of those, and no mark of that time be on a board in reach.
 - The record is sent to a successor in each session, and is not acknowledged. It is lost if the successor's members all lose power before they sync it, and the retired machines are destroyed before they connect again.

@@ -32,7 +32,7 @@ A second stop is still possible if the commit is first shown once another proces
 
 ## Losses that can still go unnoticed
 
-The design's own journal names three. None was reproduced, and none has an argument that no design could do better, so they are known issues.
+The design's own journal names three. None was reproduced, and none has an argument that no design could do better, so they were known issues. They have [since been closed](only-a-mark-covers.md), with the second stop.
 
 - A second loss takes only a commit that a higher ballot saved, in an epoch that had begun when an acceptor heard an operator's word for the first.
 - An acceptor that is cut off from the service has dropped the commit, after 4,096 others.

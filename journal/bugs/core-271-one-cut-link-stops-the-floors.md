@@ -19,8 +19,7 @@ Three things had to go with it.
 - Inherited commits made every service check its list. They now make only their own do so.
 - They can be older than the member's own, so they no longer count as the later seconds that let it drop one.
 
-**What is left.** What is passed on is not acknowledged. If it is lost with its session, or a floor overtakes it, a service that cannot reach that member misses the loss.
-That takes [core-270](core-270-a-lost-part-commits-late.md) first, and goes with it. In an odd group it is the price of this fix.
+At first what was passed on was not acknowledged, so a service that could not reach that member could still miss the loss. A closing [now waits for the receipt](../only-a-mark-covers.md).
 
 **Tests.** In `internal/protocol`: `TestAServiceThatReachesOnlyAMajorityStillSettles`, `TestACommitThatOnlyAClosingChoseIsShownByTheOtherMembers` and the three after it, all in a group of three.
 The model is `TestNoMajorityGivesAFloorAboveACommitThatAClosingChose`, for three to six. Four bugs are planted.
