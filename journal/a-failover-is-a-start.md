@@ -48,4 +48,5 @@ These were followed through the code, and were not run.
 One restart after a replacement used to have the same effect as a blackout, as the audit's `replace-interrupted` showed. Not to count the new machine as restarted would be wrong: the old one and the restarted one may have been a commit's whole majority.
 A member now notes which epochs closed while a majority had run all along (`TestARestartAfterAReplacementHoldsUpNoLookup`). That is only in memory, so it lasts until every member has restarted.
 
-A successor cannot tell why its predecessor's aborts were presumed, since a list does not say. It takes the worse cause, so after a replacement and a retirement it waits as after a blackout. To do better takes a new format for lists.
+A successor cannot tell why its predecessor's aborts were presumed, since a list does not say. It took the worse cause, so after a replacement and a retirement it waited as after a blackout.
+A new format for lists seemed to be needed. But each member can offer what it has noted with the series (`TestARetirementAfterAReplacementHoldsUpNoLookup`), which the successor too keeps only in memory.

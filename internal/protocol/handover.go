@@ -5,6 +5,9 @@ type (
 	HandoverOffer struct {
 		Series  Series
 		Settled []ServiceFloor
+
+		// Epochs whose aborts are presumed only because a machine was replaced. An earlier release is not sent any.
+		Unrestarted Ranges
 	}
 
 	// HandoverAck answers a HandoverOffer with the lists that the sender has, or knows to be dropped.

@@ -43,6 +43,9 @@ var identityBugs = []bug{
 	{"restart-after-replacement", "One restart after a replacement counts as a blackout.", []edit{
 		{protocol, "s.closedUnrestarted.Has(e.Number) || ", ""},
 	}},
+	{"retirement-after-replacement", "A retirement after a replacement counts as a blackout.", []edit{
+		{protocol, "s.closedUnrestarted.Plus(m.Unrestarted)", "nil"},
+	}},
 	{"marks-trimmed", "A checkpoint leaves out the stores' marks.", []edit{
 		{protocol, "bd.saveMarks(marks)", ""},
 	}},

@@ -6,7 +6,7 @@ var silenceBugs = []bug{
 		{protocol, "case cause == Replacement && r.Silent()&^away == 0:", "case r.Silent()&^away == 0:"},
 	}},
 	{"unheard-member-has-not-restarted", "Lost writes are ruled out unless a majority is known to have restarted.", []edit{
-		{protocol, "db.witnesses.olderThanAReplacement(s.ID) && (s.closedUnrestarted.Has(e.Number) || db.peers.isMajority(db.peers.unrestarted(s)))", "!db.peers.majorityRestarted(s)"},
+		{protocol, "db.witnesses.olderThanAReplacement(s.ID) && (s.closedUnrestarted.Has(e.Number) || !db.inherited(s.ID) && db.peers.isMajority(db.peers.unrestarted(s)))", "!db.peers.majorityRestarted(s)"},
 	}},
 	{"tombstone-has-no-doubt", "A holder is told to discard its part once a doubtful list has been dropped.", []edit{
 		{protocol, "return covers(anybody) || ", "return "},

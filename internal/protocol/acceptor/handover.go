@@ -135,6 +135,9 @@ func (ho *handover) unacknowledged(s *series) int {
 func (ho *handover) offerSeries(s *series) {
 	m := protocol.HandoverOffer{Series: s.Series, Settled: s.expiry.SettledFloors()}
 	for _, to := range ho.groups.outsiders {
+		if m.Unrestarted = nil; to.modern {
+			m.Unrestarted = s.closedUnrestarted
+		}
 		if to.Group == ho.successor {
 			ho.net.Send(to.peer, m)
 		}
@@ -181,6 +184,7 @@ func (ho *handover) onHandoverOffer(from protocol.Peer, m protocol.HandoverOffer
 	if s == nil {
 		return
 	}
+	s.closedUnrestarted = s.closedUnrestarted.Plus(m.Unrestarted)
 	for _, floor := range m.Settled {
 		if !s.finished() {
 			s.expiry.Settle(floor, ho.revoked)
