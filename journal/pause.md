@@ -19,6 +19,9 @@ so the model is unchanged. Three planted bugs weaken the check.
 Two cases were missed in the first draft of the argument. An epoch's closing can choose a commit that only one member had accepted, so a list with a commit that is new to an acceptor
 counts too. And a group that retires during the pause must still vouch for it.
 
+At first the stamps waited only 100 ms for more than a majority. On a busy machine one acceptor missed that, and the pause then failed when another stopped.
+Now every member is waited for before any work is held back.
+
 The check assumes that no acceptor is resumed, during the pause, from a snapshot of its memory that was taken during the same pause.
 
 ## Where work waits

@@ -27,8 +27,9 @@ const (
 	pollInterval = 4 * time.Millisecond
 	// renewInterval is how often the order is repeated.
 	renewInterval = protocol.PauseNoticeInterval / 2
-	// stragglerWait is how long a round waits for more than a majority, so that the pause can outlive an acceptor.
-	stragglerWait = 100 * time.Millisecond
+	// A pause can outlive an acceptor only if more than a majority gave their first stamps. So the first round, for which
+	// no work waits, gives every member surveyWait, and later ones give stragglerWait to those that have answered so far.
+	surveyWait, stragglerWait = 3 * time.Second, flow.OutageAfter
 	// maxAnswers may wait to be read. Any more are dropped, and asked for again.
 	maxAnswers = 4096
 )
@@ -87,6 +88,7 @@ type operator struct {
 	layout protocol.Layout
 	stores map[string]bool
 
+	absent        []protocol.AcceptorID                        // not waited for
 	first, latest map[protocol.AcceptorID]protocol.PauseReport // of step 1, and of the last round
 	firstLayout   protocol.Layout
 }
@@ -133,7 +135,10 @@ func (o *operator) ask(ctx context.Context, send func(tag uint64) func(time.Dura
 
 // askAcceptors gets reports from a majority of each group, and from any other acceptor that is prompt or may be needed.
 func (o *operator) askAcceptors(ctx context.Context) error {
-	before := o.latest
+	wait := stragglerWait
+	if o.latest == nil {
+		wait = surveyWait
+	}
 	o.latest = map[protocol.AcceptorID]protocol.PauseReport{}
 	older, began := map[protocol.AcceptorID]bool{}, time.Now()
 	answered := func(a protocol.AcceptorID) bool { _, ok := o.latest[a]; return ok }
@@ -153,11 +158,10 @@ func (o *operator) askAcceptors(ctx context.Context) error {
 	}, func() bool {
 		_, tooFew := o.lacksMajority(answered)
 		_, doubt := o.lacksMajority(o.vouches)
-		wait := stragglerWait
-		if doubt && o.first != nil {
-			wait = flow.OutageAfter
+		if !tooFew && time.Since(began) >= wait {
+			o.absent = append(o.absent, o.awaited()...)
 		}
-		return !tooFew && (!o.awaitsAny(before) || time.Since(began) >= wait)
+		return !tooFew && (!doubt || len(o.awaited()) == 0)
 	})
 	switch g, lacking := o.lacksMajority(answered); {
 	case lacking && len(older) > 0:
@@ -168,17 +172,17 @@ func (o *operator) askAcceptors(ctx context.Context) error {
 	return nil
 }
 
-// awaitsAny reports whether some member has yet to report that did in the round before, or if there was none, any at all.
-func (o *operator) awaitsAny(before map[protocol.AcceptorID]protocol.PauseReport) bool {
+// awaited returns the members that have yet to report in this round, unless they were given up on before.
+func (o *operator) awaited() (all []protocol.AcceptorID) {
 	for _, g := range o.layout.Groups {
 		for m := range protocol.Member(len(g.Hosts)) {
-			_, did := before[g.ID.Acceptor(m)]
-			if _, has := o.latest[g.ID.Acceptor(m)]; !has && g.Stage != protocol.Retired && (did || before == nil) {
-				return true
+			a := g.ID.Acceptor(m)
+			if _, has := o.latest[a]; !has && g.Stage != protocol.Retired && !slices.Contains(o.absent, a) {
+				all = append(all, a)
 			}
 		}
 	}
-	return false
+	return all
 }
 
 // askStores waits until each store has answered, and if it must be empty, has said that it is.

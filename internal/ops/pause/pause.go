@@ -56,6 +56,9 @@ func Run(ctx context.Context, p *config.Profile, services []string, patience tim
 		return r, err
 	}
 	defer o.runner.Close()
+	if err := within(ctx, patience, o.askAcceptors); err != nil {
+		return r, err
+	}
 	if err := within(ctx, patience, o.survey); err != nil {
 		return r, err
 	}
@@ -85,9 +88,6 @@ func within(ctx context.Context, limit time.Duration, f func(context.Context) er
 
 // survey finds out, before anybody has to wait, whether a pause could be checked.
 func (o *operator) survey(ctx context.Context) error {
-	if err := o.askAcceptors(ctx); err != nil {
-		return err
-	}
 	for _, name := range o.services {
 		if service := shard.Service(name); service != name {
 			return fmt.Errorf("%s is a shard, and only a whole service can be paused: name %s", name, service)
