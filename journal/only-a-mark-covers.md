@@ -50,6 +50,11 @@ A process used to cover nothing while it awaited the outcome of a part that it l
 
 An acceptor of 28b0bb78 keeps no lists. A closing does not wait for one, and a retirement waits until the successor has been upgraded.
 
+## A count is written once
+
+The simulator's seed 3000000083 then served a stale copy. A write of a mark had taken effect and reported an error. The next try wrote the same count, and covered the commits in between, which a copy from that time lacked.
+A failed write now uses up its count (`TestAMarkThatIsTriedAgainHidesNoLoss`). The next is two higher, since one higher would share its twin with the last good count, and hide the loss of that.
+
 ## What it costs
 
 These are counts, and it was not timed. A vote costs nothing more, and neither does a closing while the services are at work.

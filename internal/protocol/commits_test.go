@@ -526,3 +526,31 @@ func TestOneWordCoversACommitThatIsRecoveredLater(t *testing.T) {
 		}
 	}
 }
+
+// A write of the mark takes effect, and reports an error. The standby has that write, and not the commit that came next.
+func TestAMarkThatIsTriedAgainHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		c, data, part := newContest(1, 1), volume{}, nthPart(1)
+		n := c.serveVolume(data, 0)
+		c.heal()
+		c.run(2 * time.Second)
+		n.marker.fails = true
+		c.prepare(n)
+		c.heal()
+		standby := maps.Clone(data)
+		data[seriesOf(part)], n.marker.fails = 1, false
+		c.accept(part, c.acceptors...)
+		for _, a := range c.acceptors {
+			c.hand(a, n, protocol.Cover{Position: uint64(len(a.log))})
+		}
+		c.pass(time.Second)
+		if c.remove(n); lost {
+			data = standby
+		}
+		next := c.serveVolume(data, 0)
+		if c.heal(); next.hasEveryKey() == lost {
+			t.Errorf("whether the part is lost is %t, and so is whether a key may be called free", lost)
+		}
+	}
+}

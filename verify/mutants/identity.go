@@ -66,6 +66,9 @@ var identityBugs = []bug{
 	{"own-mark-not-read", "A process raises its mark without looking for the last count.", []edit{
 		{protocol, "s.look.Own = s.own.Floor()", "s.idleAt = p.Now + idleLookInterval"},
 	}},
+	{"count-written-twice", "A count whose first write may have taken effect covers the commits since.", []edit{
+		{protocol, "s.skipped += 2", ""},
+	}},
 	{"loss-not-saved", "A process that finds a loss stops, and tells nobody.", []edit{
 		{protocol, "if s.post.Lacks != 0 {", "if false {"},
 	}},
