@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,12 @@ func joinTwoStatements(ctx context.Context, via execer, key string) error {
 	return errors.Join(insertErr, updateErr)
 }
 
+func twoSteps(ctx context.Context, _ *sql.DB, key string) error {
+	_, insertErr := keelwright.Step(ctx, "yard", []byte("i"+key))
+	_, updateErr := keelwright.Step(ctx, "yard", []byte("u"+key))
+	return errors.Join(insertErr, updateErr)
+}
+
 // A way is an interface. It runs in Run, unless it has only a payload. A part of n statements in one database transaction may take n + 3 round trips.
 var ways = []struct {
 	name    string
@@ -55,25 +62,22 @@ var ways = []struct {
 }{
 	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 11, RoundTrips: 4, Flushes: 2}},
 	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 11, RoundTrips: 3, Flushes: 2}},
-	{name: "steps", limit: sqltest.Cost{Statements: 15, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, _ *sql.DB, key string) error {
-		_, insertErr := keelwright.Step(ctx, "yard", []byte("i"+key))
-		_, updateErr := keelwright.Step(ctx, "yard", []byte("u"+key))
-		return errors.Join(insertErr, updateErr)
-	}},
-	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 17, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "steps", limit: sqltest.Cost{Statements: 12, RoundTrips: 4, Flushes: 2}, run: twoSteps},
+	{name: "steps at a store that also takes joined calls", limit: sqltest.Cost{Statements: 14, RoundTrips: 5, Flushes: 2}, run: twoSteps},
+	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 16, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		tx, err := db.BeginTx(ctx, nil)
 		if err != nil {
 			return err
 		}
 		return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
 	}},
-	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 21, RoundTrips: 6, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 20, RoundTrips: 6, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
-	{name: "joined, and reading its writes", options: []keelwright.TxOption{keelwright.ReadYourWrites()}, limit: sqltest.Cost{Statements: 34, RoundTrips: 8, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined, and reading its writes", options: []keelwright.TxOption{keelwright.ReadYourWrites()}, limit: sqltest.Cost{Statements: 33, RoundTrips: 8, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
-	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 34, RoundTrips: 11, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
+	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 33, RoundTrips: 11, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
 		for _, statement := range []string{insertCount, updateCount} {
 			tx, err := db.BeginTx(ctx, nil)
 			if err != nil {
@@ -112,8 +116,13 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 				applied := make(chan keelwright.ID, 1000)
 				service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("yard"), telling{store, applied})
 				sqltest.Check(t, err)
-				db, client := store.DB(service), cluster.Client()
-				t.Cleanup(func() { sqltest.Check(t, errors.Join(db.Close(), service.Close())) })
+				t.Cleanup(func() { sqltest.Check(t, service.Close()) })
+				var db *sql.DB
+				if strings.Contains(way.name, "joined") {
+					db = store.DB(service)
+					t.Cleanup(func() { sqltest.Check(t, db.Close()) })
+				}
+				client := cluster.Client()
 				cluster.Await("yard")
 				return func(n int) {
 					parts++
