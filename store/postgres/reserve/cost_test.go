@@ -3,6 +3,7 @@ package reserve_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright/store/internal/sqltest"
@@ -50,4 +51,26 @@ func TestABatchScansNoCatalog(t *testing.T) {
 func takeAndBook(hold *reserve.Hold, ref string) {
 	hold.Take(slots, 1, "aurora")
 	hold.Insert(bookings, ref, "aurora", 1)
+}
+
+// A session keeps what the catalog has said of a table. The parts before each change see to it that this one has.
+func TestABusySessionNoticesThatItsTableIsNoLongerOrdinary(t *testing.T) {
+	for why, change := range map[string]string{
+		"keeps an abort from deleting": `CREATE RULE keep AS ON DELETE TO quays DO INSTEAD NOTHING`,
+		"call Migrate":                 `DROP TABLE quays;` + quayTable,
+		"needs a row of quays":         `ALTER TABLE quays ADD FOREIGN KEY (n) REFERENCES quays`,
+	} {
+		t.Run(why, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(quayTable)
+			h.serve(claimQuay, quays)
+			for n := range 8 {
+				h.ok(h.send(n, fmt.Sprint(n)))
+			}
+			h.Do(change)
+			if err := h.send(8, "8"); err == nil || !strings.Contains(err.Error(), why) {
+				t.Errorf("Prepare = %v", err)
+			}
+		})
+	}
 }
