@@ -219,11 +219,11 @@ func (a *account) noteVain() bool {
 func (h *Headroom) admit(a *account, first bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.fits(a, h.open, h.size-h.size/4) || first && !h.fits(a, h.inUse(), h.size-h.size/2) {
+	if !h.fits(a, h.open, h.size-h.size/4) {
 		return false
 	}
 	if first {
-		if next := h.next(); next != nil && next.since.Before(a.since) {
+		if next := h.next(); next == nil || !next.since.Equal(a.since) || next != a && !h.fits(a, h.inUse(), h.size-h.size/2) {
 			return false
 		}
 		a.since, h.moved = time.Time{}, time.Now()
