@@ -127,6 +127,7 @@ func (w *work) hold(ctx context.Context, req keelwright.Request) error {
 		return err
 	}
 	w.isTidy = true
+	w.line.release(false) // its pool need not wait for the next round trip
 	return w.store.findPrepared(ctx, p.name)
 }
 
