@@ -20,7 +20,7 @@ func conformCommand() *cobra.Command {
 		Use:   "conform ADDRESS [-- COMMAND...]",
 		Short: "Test that an HTTP service keeps the participant's contract",
 		Long: `Run the conformance suite, the one that the stores in Go pass, against an HTTP service. It
-needs no cluster. The service runs with the test handler that docs/guides/agent-http.md describes, and with
+needs no cluster. The service runs with the test handler that docs/guides/agent-http.md links to, and with
 scratch data, since the suite leaves parts held.
 
 Given a command, it starts the service itself, and kills it with SIGKILL wherever a case calls
