@@ -13,24 +13,23 @@ import (
 // A machineNet is the state machine's network. The machine cannot touch the nodes, which other threads may be using. So
 // its messages are kept for their shards' next turns, and it goes by what the shards last measured.
 type machineNet struct {
+	shards []*shard
 	routes map[protocol.Peer]*route
 	port   *transport.Port
 	Detacher
 }
 
-// A route is a session's shard, and its measures.
+// A route is a session's measures.
 type route struct {
-	shard                       *shard
 	who                         protocol.Identity
 	roundTrip, distance, behind gauge
 }
 
 // Send implements [protocol.Network].
 func (n *machineNet) Send(to protocol.Peer, m protocol.Message) {
-	if r := n.routes[to]; r != nil {
-		if m = n.Detach(m); m != nil {
-			r.shard.produced = append(r.shard.produced, output{to, m})
-		}
+	if m = n.Detach(m); m != nil { // the shard drops it if the session is over
+		s := n.shards[transport.Peer(to).Shard(len(n.shards))]
+		s.produced = append(s.produced, output{to, m})
 	}
 }
 

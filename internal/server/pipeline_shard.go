@@ -3,6 +3,8 @@ package server
 import (
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/wire"
 )
@@ -39,14 +41,19 @@ type shard struct {
 	decoder   wire.Decoder
 	waited    time.Duration // for the machine, in all
 
+	_ cpu.CacheLinePad
+
 	// The pipeline's mu guards these.
 	inputs      []input
 	inputsSince protocol.Time
 	outputs     []output
 
+	_ cpu.CacheLinePad
+
 	// Only the machine's rounds use these.
 	fed      []input
 	produced []output
+	_        cpu.CacheLinePad
 }
 
 // An input is a message, or else news of a session.
@@ -65,12 +72,13 @@ type output struct {
 func (p *pipeline) addShard(node protocol.Network) *shard {
 	s := &shard{pipe: p, bit: 1 << len(p.shards), node: node, routes: map[protocol.Peer]*route{}, layout: p.layout}
 	p.shards = append(p.shards, s)
+	p.net.shards = p.shards
 	return s
 }
 
 // Connected implements [protocol.Machine].
 func (s *shard) Connected(now protocol.Time, peer protocol.Peer, who protocol.Identity) {
-	r := &route{shard: s, who: who}
+	r := &route{who: who}
 	if s.telemetry != nil && who.Role != protocol.RoleAcceptor {
 		s.node.Send(peer, protocol.Response{Tag: protocol.TelemetryTag})
 	}
@@ -108,6 +116,10 @@ func (s *shard) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message)
 			s.telemetry.take(s.routes[from], report)
 			return
 		}
+	}
+	if submit, ok := m.(protocol.Submit); ok {
+		submit.Certify() // here, since there are several shards and one machine
+		m = submit
 	}
 	s.collected = append(s.collected, input{from: from, message: m})
 }

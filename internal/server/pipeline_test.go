@@ -110,7 +110,7 @@ func startPipeline(t *testing.T) (*pipeline, testLinks, *echo) {
 	p.now, p.sleep = func() time.Duration { return time.Since(origin) }, time.Sleep
 	e := &echo{t: t, net: &p.net, due: protocol.Never}
 	p.attach(e, func() {})
-	all := testLinks{{peer: 1}, {peer: 2}, {peer: 3}}
+	all := testLinks{{peer: 16}, {peer: 17}, {peer: 18}}
 	for _, l := range all {
 		l.shard = p.addShard(l)
 		l.shard.link = l
@@ -279,7 +279,7 @@ func TestTheMachineSeesASessionsQueueComeAndGo(t *testing.T) {
 // produce returns what waits for a shard once the machine has sent a message.
 func produce(m protocol.Message) []output {
 	s := new(shard)
-	(&machineNet{routes: map[protocol.Peer]*route{1: {shard: s}}}).Send(1, m)
+	(&machineNet{shards: []*shard{s}}).Send(1, m)
 	return s.produced
 }
 

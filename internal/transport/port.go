@@ -92,6 +92,9 @@ func (p *Port) nextPeer(last Peer) Peer {
 	return last + 1
 }
 
+// Shard is the one that has a peer's session, of so many.
+func (p Peer) Shard(shards int) int { return min(int(p%MaxShards), shards-1) }
+
 // share is one shard's part of a bound on handshakes. The first shard of several accepts none.
 func (p *Port) share(bound int) int { return bound / max(p.Shards()-1, 1) }
 

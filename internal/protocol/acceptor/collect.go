@@ -25,12 +25,13 @@ type collector struct {
 }
 
 func (co *collector) onSubmit(from *session, m protocol.Submit) {
-	c, roster := co.underWay.find(m.ID), m.Roster()
+	c := co.underWay.find(m.ID)
+	roster, certified := m.Certify()
 	if c != nil && !c.awaitsSubmit() {
 		co.responder.join(c, from, from.certify(m.ID, roster))
 		return
 	}
-	parts, refusal := co.validate(from, m, roster)
+	parts, refusal := co.validate(from, m, certified)
 	if refusal == nil {
 		refusal = co.admission.admit(from, m, parts)
 	}

@@ -15,14 +15,14 @@ const (
 )
 
 // validate checks that a transaction is what its id says, and that its sender may submit it.
-func (co *collector) validate(from *session, m protocol.Submit, roster protocol.Roster) ([]part, *protocol.Refusal) {
+func (co *collector) validate(from *session, m protocol.Submit, certified bool) ([]part, *protocol.Refusal) {
 	invalid := func(service, reason string) ([]part, *protocol.Refusal) {
 		return nil, &protocol.Refusal{ID: m.ID, Why: protocol.Why{Cause: protocol.Invalid, Service: service, Reason: reason}}
 	}
 	if err := protocol.CheckOps(m.Ops); err != nil {
 		return invalid("", err.Error())
 	}
-	if roster.ID(m.ID.Epoch) != m.ID {
+	if !certified {
 		return invalid("", "the id does not match the transaction")
 	}
 	parts := make([]part, len(m.Ops))
