@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -47,7 +48,12 @@ type Digest [24]byte
 const IDBytes = 12 + len(Digest{})
 
 // Compare orders digests by their bytes.
-func (d Digest) Compare(other Digest) int { return bytes.Compare(d[:], other[:]) }
+func (d Digest) Compare(other Digest) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(d[:]), binary.BigEndian.Uint64(other[:])); order != 0 {
+		return order // as nearly always, and without a call
+	}
+	return bytes.Compare(d[:], other[:])
+}
 
 // An ID names a transaction and certifies its content.
 type ID struct {

@@ -86,7 +86,12 @@ type underWay struct {
 	admission *admission
 
 	flow.Timers[*coordination]
+
+	// A map never shrinks, and an epoch waits for its closing long after its last coordination. So it hands its map on.
+	spare []map[protocol.Digest]*coordination
 }
+
+const maxSpareMaps = 4
 
 func (uw *underWay) find(id protocol.ID) *coordination {
 	if e := uw.ledger.epoch(id.Epoch); e != nil {
@@ -97,12 +102,25 @@ func (uw *underWay) find(id protocol.ID) *coordination {
 
 func (uw *underWay) begin(e *epoch, id protocol.ID) *coordination {
 	c := &coordination{id: id, epoch: e, enteredAt: uw.now, wantedAt: uw.now, deadline: uw.now + uw.cfg.VoteDeadline, watchers: make([]protocol.Peer, 0, 10)}
+	if e.coordinations == nil {
+		if n := len(uw.spare); n > 0 {
+			e.coordinations, uw.spare = uw.spare[n-1], uw.spare[:n-1]
+		} else {
+			e.coordinations = map[protocol.Digest]*coordination{}
+		}
+	}
 	e.coordinations[id.Digest] = c
 	return c
 }
 
 func (uw *underWay) end(c *coordination) {
-	delete(c.epoch.coordinations, c.id.Digest)
+	e := c.epoch
+	if delete(e.coordinations, c.id.Digest); len(e.coordinations) == 0 {
+		if e.coordinations != nil && len(uw.spare) < maxSpareMaps {
+			uw.spare = append(uw.spare, e.coordinations)
+		}
+		e.coordinations = nil
+	}
 	uw.Cancel(c)
 	uw.admission.leave(c)
 }
