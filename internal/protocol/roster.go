@@ -27,19 +27,6 @@ func (m *Submit) Roster() Roster {
 	return appendRoster(make([]byte, 0, size), m.Nonce, m.Ops, m.Replicas)
 }
 
-// Certify returns the transaction's roster, and reports whether the id is the one that it has. The message remembers a good
-// answer, so that one thread can do the hashing for another, and must not be changed afterwards.
-func (m *Submit) Certify() (Roster, bool) {
-	if m.certified == nil {
-		r := m.Roster()
-		if r.ID(m.ID.Epoch) != m.ID {
-			return r, false
-		}
-		m.certified = r
-	}
-	return m.certified, true
-}
-
 func appendRoster(r []byte, nonce Nonce, ops []Op, replicas []Replica) Roster {
 	b := append(make([]byte, 0, 1024), nonce[:]...)
 	for _, op := range ops {

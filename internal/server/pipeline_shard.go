@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
@@ -118,8 +119,7 @@ func (s *shard) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message)
 		}
 	}
 	if submit, ok := m.(protocol.Submit); ok {
-		submit.Certify() // here, since there are several shards and one machine
-		m = submit
+		m = acceptor.Hash(submit) // here, since there are several shards and one machine
 	}
 	s.collected = append(s.collected, input{from: from, message: m})
 }

@@ -24,14 +24,14 @@ type collector struct {
 	calls     *callRelay
 }
 
-func (co *collector) onSubmit(from *session, m protocol.Submit) {
+func (co *collector) onSubmit(from *session, h Hashed) {
+	m, roster := h.Submit, h.roster
 	c := co.underWay.find(m.ID)
-	roster, certified := m.Certify()
 	if c != nil && !c.awaitsSubmit() {
 		co.responder.join(c, from, from.certify(m.ID, roster))
 		return
 	}
-	parts, refusal := co.validate(from, m, certified)
+	parts, refusal := co.validate(from, m, h.certified)
 	if refusal == nil {
 		refusal = co.admission.admit(from, m, parts)
 	}

@@ -14,6 +14,19 @@ const (
 	noSuchService = "the acceptors know of no credential for it: check the name, or issue one and start the service"
 )
 
+// A Hashed is a submission whose id has been checked, which one thread can do for another. It has no encoding, so no peer can send one.
+type Hashed struct {
+	protocol.Submit
+	roster    protocol.Roster
+	certified bool // the id is the one that the transaction has
+}
+
+// Hash returns what [Acceptor.Receive] takes in place of a submission.
+func Hash(m protocol.Submit) Hashed {
+	roster := m.Roster()
+	return Hashed{m, roster, roster.ID(m.ID.Epoch) == m.ID}
+}
+
 // validate checks that a transaction is what its id says, and that its sender may submit it.
 func (co *collector) validate(from *session, m protocol.Submit, certified bool) ([]part, *protocol.Refusal) {
 	invalid := func(service, reason string) ([]part, *protocol.Refusal) {
