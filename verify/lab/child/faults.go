@@ -20,8 +20,12 @@ func (c *child) follow(next time.Duration) {
 // apply sets the seams as they should be at a time, and returns when they may next change.
 func (c *child) apply(at time.Duration) time.Duration {
 	conditions := c.plan.Conditions(c.spec.Process, at)
-	links := make(map[netip.Addr]netfault.Conditions, len(conditions.Links))
+	links := make(map[netip.Addr]netfault.Conditions)
 	for to, link := range conditions.Links {
+		// Every link has an acceptor at one end. For hundreds of processes to go through all the rest at once would stall the machine.
+		if self := c.spec.Process; to != self && c.plan.Processes[to].Kind != scenario.Acceptor && c.plan.Processes[self].Kind != scenario.Acceptor {
+			continue
+		}
 		links[c.setup.Node(to, c.plan.Processes[to]).Address.Addr()] = netfault.Conditions{
 			Loss: link.Loss, LossBurst: link.LossBurst, LossSlot: link.LossSlot.Duration, Duplicate: link.Duplicate, Reorder: link.Reorder,
 			Delay: link.Delay.Duration, Jitter: link.Jitter.Duration, Cut: link.Cut, NoUDP: !link.UDP,
