@@ -22,14 +22,15 @@ type dial struct {
 	addr       netip.AddrPort
 	serverName string
 
-	session  *session // nil unless connected
-	attempt  *exchange
-	keys     *Keys // the attempt's, until the listener confirms it
-	retryAt  time.Duration
-	failures int     // since the last session
-	urgent   bool    // locks may be waiting for it: it has had a session, or was hurried
-	renewing bool    // the session is to be replaced
-	refusal  refusal // that ended the last session, if any
+	session   *session // nil unless connected
+	attempt   *exchange
+	keys      *Keys // the attempt's, until the listener confirms it
+	retryAt   time.Duration
+	failures  int     // since the last session
+	urgent    bool    // locks may be waiting for it: it has had a session, or was hurried
+	mayLinger bool    // it has had a session, and has not been hurried since; see linger.go
+	renewing  bool    // the session is to be replaced
+	refusal   refusal // that ended the last session, if any
 	fallback
 }
 
@@ -62,7 +63,9 @@ func (c Call) HangUp() {
 // Hurry has the dials to a listener repeat at their usual pace, however many others are silent.
 func (e *Endpoint) Hurry(name string) {
 	for _, d := range e.dials {
-		d.urgent = d.urgent || d.serverName == name
+		if d.serverName == name {
+			d.urgent, d.mayLinger = true, false
+		}
 	}
 }
 
@@ -131,7 +134,7 @@ func (d *dial) receive(now time.Duration, from netip.AddrPort, k kind, body, pac
 		return x.wait(now, body)
 	case k != x.expects || len(body) < cookieSize:
 		return false
-	case k == kindCookie && d.takesCookie(from):
+	case k == kindCookie && d.takesCookie(from) && !d.lingers(now):
 		x.cookie, x.began = cookie(body), now
 		x.handshake = d.e.cfg.Handshaker.Dial(d.serverName)
 		d.step(now, nil, kindReply)
@@ -170,6 +173,7 @@ func (d *dial) confirm(now time.Duration, packet []byte) bool {
 	}
 	d.abandon()
 	d.noteSession(addr)
+	d.mayLinger = false
 	s, old := newSession(d.e, now, id, addr, keys), d.session
 	s.dial, s.began, d.session, d.failures, d.renewing = d, began, s, 0, false
 	if d.e.establish(now, s, keys.Peer); old != nil {
@@ -192,7 +196,7 @@ func (d *dial) fail(now time.Duration, err error) {
 }
 
 func (d *dial) sessionEnded(now time.Duration) {
-	d.urgent, d.retryAt = true, now+minRedialGap
+	d.urgent, d.mayLinger, d.retryAt = true, true, now+minRedialGap
 	d.noteRefusal(now, d.session.refusal)
 	d.session = nil
 }
