@@ -20,6 +20,9 @@ const (
 	// link check that it is alive. Once it has acknowledged our request, nothing else would.
 	pingInterval = 8 * time.Millisecond
 
+	// Whoever waits for so many outcomes hears from the acceptor often, even while that holds messages back.
+	manyWaiting = 16
+
 	// The bounds on how long a participant waits for an outcome before it pings.
 	minOutcomeWait, maxOutcomeWait = 3 * time.Millisecond, 50 * time.Millisecond
 
