@@ -1,8 +1,10 @@
 package embedded
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -17,36 +19,70 @@ const (
 
 // The fence remembers which parts have committed or been vetoed, so that a late prepare holds
 // nothing. The tables have all of it. Every Prepare consults it, so the epochs that were used last
-// are also in memory, each as one map. The others must not be: floors do not rise while an
+// are also in memory. The others must not be: floors do not rise while an
 // acceptor is away, which may be for hours.
 type fence struct {
-	floors   fewmap.Map[uint64, uint32] // by series
-	epochs   map[keelwright.Epoch]*epochFence
-	unsaved  map[keelwright.Epoch]*epochFence
-	services fewmap.Map[string, uint32] // numbered from 1, in this process only
-	budget   int
-	clock    uint64      // counts uses
-	latest   *epochFence // the one in epochs that was used last, or nil
+	floors  fewmap.Map[uint64, uint32] // by series
+	epochs  map[keelwright.Epoch]*epochFence
+	unsaved map[keelwright.Epoch]*epochFence
+	budget  int
+	clock   uint64      // counts uses
+	latest  *epochFence // the one in epochs that was used last, or nil
 }
 
 type epochFence struct {
 	epoch    keelwright.Epoch
-	parts    map[fenceKey]keelwright.PartState
-	reserved int           // the parts that the map was made for
+	parts    partSet
+	saved    int           // the bytes of its entries that checkpoints have had
+	reserved int           // the parts that it was made for
 	complete bool          // the tables have nothing that parts lacks
 	loading  chan struct{} // while the tables are being read; closed afterwards
-	chunk    []byte        // the parts added since the last checkpoint
 	savedIn  uint64        // the checkpoint that carries its latest chunk
 	usedAt   uint64
 }
 
-// A fenceKey has no pointers, so the collector does not scan millions of them.
-type fenceKey struct {
-	digest  [24]byte
-	service uint32
+// chunk is the parts that have been added since the last checkpoint.
+func (ef *epochFence) chunk() []byte { return ef.parts.entries[ef.saved:] }
+
+const (
+	digestBytes  = 24
+	digestOffset = len(keelwright.ID{}) - digestBytes
+)
+
+// A partSet has no pointers for its parts, so the collector does not scan millions of them.
+type partSet struct {
+	entries []byte        // as the tables have them; it only grows
+	offsets index[uint32] // of each part's latest entry
 }
 
-const digestOffset = len(keelwright.ID{}) - len(fenceKey{}.digest)
+func (s *partSet) find(digest []byte, service string) (offset *uint32, hash uint64) {
+	hash = maphash.Bytes(hashSeed, digest)
+	return s.offsets.find(hash, func(at uint32) bool {
+		d := decoder{rest: s.entries[at:]}
+		theirDigest, _, theirService := d.fenceEntry()
+		return bytes.Equal(theirDigest, digest) && string(theirService) == service
+	}), hash
+}
+
+func (s *partSet) state(digest []byte, service string) keelwright.PartState {
+	if at, _ := s.find(digest, service); at != nil {
+		return keelwright.PartState(s.entries[*at+digestBytes])
+	}
+	return unknown
+}
+
+func (s *partSet) add(digest []byte, service string, state keelwright.PartState) {
+	if at, hash := s.find(digest, service); at != nil {
+		*at = uint32(len(s.entries))
+	} else {
+		s.offsets.add(hash, uint32(len(s.entries)))
+	}
+	s.entries = appendText(append(append(s.entries, digest...), byte(state)), service)
+}
+
+func (d *decoder) fenceEntry() (digest []byte, state keelwright.PartState, service []byte) {
+	return d.fixed(digestBytes), keelwright.PartState(d.byte()), d.text()
+}
 
 func newFence(budget int) fence {
 	return fence{
@@ -61,7 +97,7 @@ func (f *fence) forgot(e keelwright.Epoch) bool { return e.Number < f.floors.Get
 // state reports what the fence says of a part, unless that takes [DB.loadEpoch].
 func (f *fence) state(part keelwright.Part) (state keelwright.PartState, ok bool) {
 	ef := f.epoch(part.Tx.Epoch())
-	state = ef.parts[fenceKey{[24]byte(part.Tx[digestOffset:]), f.services.Get(part.Service)}]
+	state = ef.parts.state(part.Tx[digestOffset:], part.Service)
 	return state, state != unknown || ef.complete
 }
 
@@ -71,14 +107,13 @@ func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 	var ef *epochFence
 	if !f.forgot(e) {
 		ef = f.epoch(e)
-		ef.parts[fenceKey{[24]byte(digest), f.number(part.Service)}] = state
 	} else if ef = f.unsaved[e]; ef == nil { // the floor fences it, so only the tables need it
 		ef = &epochFence{}
 	}
-	if ef.chunk == nil {
+	if len(ef.chunk()) == 0 {
 		f.unsaved[e] = ef
 	}
-	ef.chunk = appendText(append(append(ef.chunk, digest...), byte(state)), part.Service)
+	ef.parts.add(digest, part.Service, state)
 }
 
 func (f *fence) epoch(e keelwright.Epoch) *epochFence {
@@ -87,7 +122,7 @@ func (f *fence) epoch(e keelwright.Epoch) *epochFence {
 		ef = f.epochs[e]
 	}
 	if ef == nil {
-		ef = &epochFence{epoch: e, parts: map[fenceKey]keelwright.PartState{}}
+		ef = &epochFence{epoch: e}
 		f.epochs[e] = ef
 	}
 	f.clock++
@@ -98,15 +133,6 @@ func (f *fence) epoch(e keelwright.Epoch) *epochFence {
 func (f *fence) drop(e keelwright.Epoch) {
 	delete(f.epochs, e)
 	f.latest = nil
-}
-
-func (f *fence) number(service string) uint32 {
-	n := f.services.Get(service)
-	if n == 0 {
-		n = uint32(f.services.Len() + 1)
-		f.services.Set(service, n)
-	}
-	return n
 }
 
 // evict drops the epochs that were used longest ago until the rest fit the budget. It keeps the one in use,
@@ -121,14 +147,14 @@ func (f *fence) evict(inUse *epochFence, written uint64) {
 	}
 	byUse := func(a, b keelwright.Epoch) int { return cmp.Compare(f.epochs[a].usedAt, f.epochs[b].usedAt) }
 	for _, e := range slices.SortedFunc(maps.Keys(f.epochs), byUse) {
-		if ef := f.epochs[e]; excess > 0 && ef != inUse && ef.loading == nil && ef.chunk == nil && ef.savedIn <= written {
+		if ef := f.epochs[e]; excess > 0 && ef != inUse && ef.loading == nil && len(ef.chunk()) == 0 && ef.savedIn <= written {
 			excess -= ef.size()
 			f.drop(e)
 		}
 	}
 }
 
-func (ef *epochFence) size() int { return epochOverhead + max(len(ef.parts), ef.reserved) }
+func (ef *epochFence) size() int { return epochOverhead + max(ef.parts.offsets.count, ef.reserved) }
 
 // raise reports whether the floor rose. The tables keep what is below it for a while; see receipts.go.
 func (f *fence) raise(floor keelwright.Epoch, cp *checkpoint) bool {
@@ -148,8 +174,8 @@ func (f *fence) raise(floor keelwright.Epoch, cp *checkpoint) bool {
 // save gives the checkpoint the parts added since the last one.
 func (f *fence) save(cp *checkpoint) {
 	for e, ef := range f.unsaved {
-		cp.set(binary.BigEndian.AppendUint64(fencePrefix(e), cp.through), ef.chunk)
-		ef.chunk, ef.savedIn = nil, cp.number
+		cp.set(binary.BigEndian.AppendUint64(fencePrefix(e), cp.through), ef.chunk())
+		ef.saved, ef.savedIn = len(ef.parts.entries), cp.number
 	}
 	clear(f.unsaved)
 }

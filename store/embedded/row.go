@@ -1,6 +1,9 @@
 package embedded
 
-import "time"
+import (
+	"hash/maphash"
+	"time"
+)
 
 const (
 	cacheBytes   = 16 << 20 // of rows that could be read back from the tables
@@ -37,7 +40,7 @@ type state struct {
 // rows is both the lock table and a cache of the tables, with second-chance eviction. Eviction
 // takes a few steps at each insertion, so that it never holds db.mu for long.
 type rows struct {
-	byName  map[string]*row
+	byName  index[*row]
 	ring    []*row
 	hand    int
 	bytes   int
@@ -49,9 +52,10 @@ type rows struct {
 // find returns the key's row, which may not be loaded yet.
 func (rs *rows) find(service, key string) *row {
 	rs.scratch = appendRowName(rs.scratch[:0], service, key)
-	if r := rs.byName[string(rs.scratch)]; r != nil {
-		r.recent = true
-		return r
+	hash := maphash.Bytes(hashSeed, rs.scratch)
+	if r := rs.byName.find(hash, func(r *row) bool { return r.name == string(rs.scratch) }); r != nil {
+		(*r).recent = true
+		return *r
 	}
 	r := rs.evict()
 	if r == nil {
@@ -59,7 +63,7 @@ func (rs *rows) find(service, key string) *row {
 		r.holders = r.oneHolder[:0]
 	}
 	r.name = string(rs.scratch)
-	rs.byName[r.name] = r
+	rs.byName.add(hash, r)
 	rs.ring = append(rs.ring, r)
 	rs.bytes += r.size()
 	return r
@@ -81,7 +85,7 @@ func (rs *rows) evict() (reusable *row) {
 		rs.ring[rs.hand], rs.ring[last] = rs.ring[last], nil
 		rs.ring = rs.ring[:last]
 		rs.bytes -= r.size()
-		delete(rs.byName, r.name)
+		rs.byName.remove(maphash.String(hashSeed, r.name), r)
 		*r = row{holders: r.holders}
 		reusable = r
 	}

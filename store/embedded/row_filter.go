@@ -23,8 +23,6 @@ const (
 // It grows by adding larger levels, since a small store would take a page fault for nearly every
 // row that it put in a large filter.
 type rowFilter struct {
-	seed maphash.Seed
-
 	mu       sync.Mutex
 	levels   [][]uint64
 	room     int // rows that the newest level can still take
@@ -32,11 +30,11 @@ type rowFilter struct {
 }
 
 func newRowFilter() *rowFilter {
-	return &rowFilter{seed: maphash.MakeSeed(), levels: [][]uint64{make([]uint64, firstRowFilterWords)}, room: firstRowFilterWords * rowsPerWord}
+	return &rowFilter{levels: [][]uint64{make([]uint64, firstRowFilterWords)}, room: firstRowFilterWords * rowsPerWord}
 }
 
 // add reports whether the row is certainly new.
-func (c *rowFilter) add(name string) bool { return c.mark(maphash.String(c.seed, name)) }
+func (c *rowFilter) add(name string) bool { return c.mark(maphash.String(hashSeed, name)) }
 
 // mark is add for a hash. A row is three bits in one word, for one cache miss in each level.
 func (c *rowFilter) mark(hash uint64) bool {
@@ -62,7 +60,7 @@ func (db *DB) buildRowFilter() {
 	err := db.tables.iterate([]byte{keyRow}, func(it *pebble.Iterator) error {
 		it.First()
 		for rows := 0; it.Valid() && rows < rowFilterRows && db.err() == nil; rows++ {
-			db.rowFilter.mark(maphash.Bytes(db.rowFilter.seed, it.Key()))
+			db.rowFilter.mark(maphash.Bytes(hashSeed, it.Key()))
 			it.Next()
 		}
 		finished = !it.Valid()

@@ -188,8 +188,8 @@ func TestForgottenStateIsFreed(t *testing.T) {
 			check(t, db.flushAndFree())
 		}
 	}
-	if len(db.rows.byName) > 100 {
-		t.Errorf("%d rows in a cache for 8, with at most 30 changed", len(db.rows.byName))
+	if db.rows.byName.count > 100 {
+		t.Errorf("%d rows in a cache for 8, with at most 30 changed", db.rows.byName.count)
 	}
 	check(t, db.Forget(ctx, []keelwright.Epoch{{Number: 9}}))
 	for range 2 {
