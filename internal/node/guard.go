@@ -99,7 +99,20 @@ func (n *Node) onGuardMessage(p transport.Peer, body []byte) error {
 
 // reload has a goroutine to itself, since a disk that hangs must not hold up a revocation.
 func (n *Node) reload(ctx context.Context, loop *transport.Loop) {
-	for sleep(ctx, loop, nil) {
+	due := make(chan struct{}, 1)
+	loop.When(guardInterval, func() (never bool) {
+		select {
+		case due <- struct{}{}:
+		default:
+		}
+		return false
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-due:
+		}
 		if renewed, err := n.keyring.Reload(); err != nil {
 			n.logger.Warn("the profile has changed, and cannot be used; keeping the credential that it had", "err", err)
 		} else if renewed {
@@ -108,8 +121,9 @@ func (n *Node) reload(ctx context.Context, loop *transport.Loop) {
 	}
 }
 
-// guard sweeps at every interval, and at once when the trust list changes.
+// guard sweeps at every interval in which there may be something to do, and at once when the trust list changes.
 func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
+	due := loop.When(guardInterval, n.needsSweep)
 	for snapshot := make(chan map[transport.Peer]*peerCredential, 1); ; {
 		trust, changed := n.keyring.Trust()
 		loop.Do(func(now time.Duration) {
@@ -124,10 +138,27 @@ func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 		case credentials := <-snapshot:
 			n.sweep(loop, credentials, trust)
 		}
-		if !sleep(ctx, loop, changed) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-changed:
+		case <-due:
+			due = loop.When(guardInterval, n.needsSweep)
 		}
 	}
+}
+
+// needsSweep runs in a turn, which has no time to look at many sessions.
+func (n *Node) needsSweep() bool {
+	if len(n.credentials) > fewSessions || n.keyring.Own() != n.own {
+		return true
+	}
+	for _, v := range n.credentials {
+		if v.credential.Key == "" || !n.keyring.Accepts(v.credential) || v.shown != n.own || v.outdated.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // sweep runs outside the turns, because it checks the signature of each new peer.
@@ -161,16 +192,6 @@ func (n *Node) sweep(loop *transport.Loop, credentials map[transport.Peer]*peerC
 			loop.Do(func(time.Duration) { n.Endpoint.Send(p, []byte{guardTag}) })
 		}
 	}
-}
-
-// sleep waits for an interval or for wake, and reports false if ctx has ended.
-func sleep(ctx context.Context, loop *transport.Loop, wake <-chan struct{}) bool {
-	select {
-	case <-ctx.Done():
-	case <-wake:
-	case <-loop.After(guardInterval):
-	}
-	return ctx.Err() == nil
 }
 
 // OverTCP returns the holder of each guarded session that is on TCP.

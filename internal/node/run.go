@@ -113,22 +113,11 @@ func (n *Node) dialHost(ctx context.Context, loop *transport.Loop, to config.Acc
 // await tests a condition in a turn now and then. It returns true when that holds, and false when
 // ctx ends.
 func await(ctx context.Context, loop *transport.Loop, interval time.Duration, condition func() bool) bool {
-	for result := make(chan bool, 1); ; {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-loop.After(interval):
-			loop.Do(func(time.Duration) { result <- condition() })
-		}
-		select {
-		case <-ctx.Done():
-			return false
-		case holds := <-result:
-			if holds {
-				return true
-			}
-		}
+	select {
+	case <-ctx.Done():
+	case <-loop.When(interval, func() bool { return ctx.Err() != nil || condition() }):
 	}
+	return ctx.Err() == nil
 }
 
 func unmap(addr netip.AddrPort) netip.AddrPort {
