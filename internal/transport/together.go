@@ -16,7 +16,7 @@ const (
 	togetherBelow, apartAbove = 60, 70
 
 	// The same for leaving the polls to the owner, whose other work would otherwise make them much rarer.
-	lightBelow, heavyAbove = 40, 50
+	lightBelow, heavyAbove = 50, 60
 
 	// If the owner has not polled for so long, the first shard does again.
 	ownerPatience = 5 * pollInterval

@@ -162,6 +162,8 @@ func (w *world) idle() {
 
 func (w *world) steady() {
 	w.setLoad(true)
+	w.runFor(time.Second) // for whatever the last phase has left
+	w.tally.reset(w.now)
 	w.runFor(w.phase)
 }
 

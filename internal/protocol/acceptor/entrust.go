@@ -142,6 +142,9 @@ func (bd *binder) records(position uint64, wanted func(protocol.ID) bool) (recor
 // passOn gives some members the commits of an epoch that no mark covers, and returns those that have yet to save them.
 // They may be sent neither our report nor our list. A service that is at work has none, since its marks have long covered them.
 func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Members) {
+	if to == 1<<bd.cfg.Self {
+		return 0
+	}
 	records := bd.records(e.listedUpTo, func(id protocol.ID) bool { return id.Epoch == e.name })
 	if len(records) == 0 {
 		return 0
