@@ -48,13 +48,14 @@ func (lg *ledger) spillOld(s *series) {
 
 // countKeptLists notes how many lists each service is keeping past retention.
 func (pr *pruner) countKeptLists() {
-	for _, svc := range pr.peers.services {
+	for _, svc := range pr.keepers {
 		svc.keptLists = 0
 	}
+	pr.keepers = nil
 	for _, s := range pr.ledger.live {
 		for name, kept := range s.expiry.KeptLists {
 			if svc := pr.peers.services[name]; svc != nil {
-				svc.keptLists += kept
+				svc.keptLists, pr.keepers = svc.keptLists+kept, append(pr.keepers, svc)
 			}
 		}
 	}

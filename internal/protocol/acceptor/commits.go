@@ -3,7 +3,6 @@
 package acceptor
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -21,7 +20,9 @@ const (
 
 // commitLists is that side of the binder.
 type commitLists struct {
-	commits map[string]*identity.Commits
+	commits    map[string]*identity.Commits
+	listedFrom uint64   // none of those has an earlier position
+	unbound    []string // the services that had no store when they were added, since the last checkpoint
 
 	led         [protocol.MaxMembers]protocol.Position // each member's incarnation, and the last commit that we took from it
 	unknownUpTo uint64                                 // the last that came from an earlier incarnation
@@ -32,6 +33,9 @@ func (bd *binder) commitsOf(service string) *identity.Commits {
 	if c == nil {
 		c = new(identity.Commits)
 		bd.commits[service] = c
+		if _, bound := bd.bindings[service]; !bound {
+			bd.unbound = append(bd.unbound, service)
+		}
 	}
 	return c
 }
@@ -79,9 +83,15 @@ func (bd *binder) cover(service string, position uint64, doubted protocol.Epochs
 
 // listedUpTo returns the services that have a commit up to a position, in a reproducible order.
 func (bd *binder) listedUpTo(position uint64) (names []string) {
+	if position < bd.listedFrom {
+		return nil // as at nearly every closing, which then costs nothing for each service
+	}
+	bd.listedFrom = bd.log.written
 	for name, commits := range bd.commits {
-		if oldest, any := commits.Oldest(); any && oldest <= position {
-			names = append(names, name)
+		if oldest, any := commits.Oldest(); any {
+			if bd.listedFrom = min(bd.listedFrom, oldest); oldest <= position {
+				names = append(names, name)
+			}
 		}
 	}
 	slices.Sort(names)
@@ -90,7 +100,12 @@ func (bd *binder) listedUpTo(position uint64) (names []string) {
 
 // copyCommitsForward ends a checkpoint.
 func (bd *binder) copyCommitsForward(keepFrom uint64) {
-	maps.DeleteFunc(bd.commits, func(name string, _ *identity.Commits) bool { _, bound := bd.bindings[name]; return !bound })
+	for _, name := range bd.unbound {
+		if _, bound := bd.bindings[name]; !bound {
+			delete(bd.commits, name)
+		}
+	}
+	bd.unbound = nil
 	for _, name := range bd.listedUpTo(keepFrom) {
 		bd.commits[name].CopyForward(name, keepFrom, func(record protocol.Request) uint64 {
 			bd.log.append(record)
