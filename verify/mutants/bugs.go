@@ -82,7 +82,7 @@ var basicBugs = []bug{
 		{store, "recordVeto), part)\n\t\tdb.append(db.scratch)", "recordVeto), part)"},
 	}},
 	{"veto-read-as-commit", "A veto that is read back from the tables passes for a commit.", []edit{
-		{store, "parts[fenceKey{[24]byte(digest), n}] = state", "parts[fenceKey{[24]byte(digest), n}] = min(state, keelwright.PartCommitted)"},
+		{store, "{ parts.add(digest, string(service), state) }", "{ parts.add(digest, string(service), min(state, keelwright.PartCommitted)) }"},
 	}},
 	{"commit-vetoed", "Recover vetoes a part that has committed.", []edit{
 		{store, "case state == unknown:", "default:"},
