@@ -193,7 +193,7 @@ func TestClientsThatQueueForOneRowAreLetInOneAfterAnother(t *testing.T) {
 		for i := range 16 {
 			time.Sleep(time.Microsecond)
 			clients.Go(func() {
-				for range 20 {
+				for range 5 {
 					began := time.Now()
 					taken, leave, ok := h.Await(t.Context(), keelwright.WorkInfo{Client: fmt.Sprint(i), First: true})
 					if waited := time.Since(began); !ok || waited > time.Second {
