@@ -19,7 +19,7 @@ const (
 	lightBelow, heavyAbove = 50, 60
 
 	// If the owner has not polled for so long, the first shard does again.
-	ownerPatience = 5 * pollInterval
+	ownerPatience = 750 * time.Microsecond
 )
 
 // together is a Port's choice between the two.
