@@ -199,7 +199,7 @@ func pick(candidates []Candidate) Candidate {
 // coalescing, all clients choose the first that is fit for it, unless another is much nearer
 // and is coping. Once they have left that one it copes, so they stay away for as long as their choice coalesces.
 func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
-	if !alwaysSole && !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
+	if !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
 		return nil
 	}
 	i := slices.IndexFunc(candidates, func(x Candidate) bool {

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"github.com/keelwright/keelwright/internal/knob"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/cpu"
@@ -38,7 +36,6 @@ type shard struct {
 
 	// Only its own turns use these.
 	collected []input
-	passing   [32][]output
 	sending   []output
 	routes    map[protocol.Peer]*route
 	layout    protocol.Layout
@@ -88,12 +85,6 @@ func (s *shard) Connected(now protocol.Time, peer protocol.Peer, who protocol.Id
 	}
 	s.routes[peer] = r
 	s.measure(now, peer)
-	fastRoutes.Store(peer, s)
-	for _, name := range who.Services {
-		if who.Role == protocol.RoleParticipant {
-			fastServices.Store(name, &fastRoute{peer, s})
-		}
-	}
 	s.tell(func(now protocol.Time) {
 		s.pipe.net.routes[peer] = r
 		s.pipe.machine.Connected(now, peer, who)
@@ -130,21 +121,6 @@ func (s *shard) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message)
 	if submit, ok := m.(protocol.Submit); ok {
 		m = acceptor.Hash(submit) // here, since there are several shards and one machine
 	}
-	if fast {
-		switch m := m.(type) {
-		case protocol.Request:
-			if to, ok := fastServices.Load(m.Service); ok && s.routes[from].who.Role == protocol.RoleClient {
-				m.Client, m.From = s.routes[from].who.Holder, from
-				s.pass(to.(*fastRoute).shard, output{to.(*fastRoute).peer, m})
-				return
-			}
-		case protocol.Response:
-			if to, ok := fastRoutes.Load(m.To); ok {
-				s.pass(to.(*shard), output{m.To, protocol.Response{Tag: m.Tag, Service: m.Service, Body: m.Body}})
-				return
-			}
-		}
-	}
 	s.collected = append(s.collected, input{from: from, message: m})
 }
 
@@ -152,20 +128,6 @@ func (s *shard) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message)
 func (s *shard) Tick(now protocol.Time) (next protocol.Time) {
 	p, began := s.pipe, s.pipe.now()
 	keepsTimer := s == p.shards[0]
-	if fast {
-		var owed shardSet
-		p.mu.Lock()
-		for _, to := range p.shards {
-			if q := &s.passing[to.bit]; len(*q) > 0 {
-				if len(to.outputs) == 0 {
-					owed |= to.bit
-				}
-				to.outputs, *q = moved(to.outputs, *q)
-			}
-		}
-		p.mu.Unlock()
-		p.alert(owed&^s.bit, link.Wake)
-	}
 	p.mu.Lock()
 	for !p.stopped && (len(s.inputs) >= maxQueuedInputs || len(s.inputs) > 0 && began-s.inputsSince >= maxInputWait) {
 		from := p.now()
@@ -197,19 +159,6 @@ func (s *shard) Tick(now protocol.Time) (next protocol.Time) {
 	s.sending = emptied(s.sending)
 	return next
 }
-
-// This trial checks nothing, so it gives an upper bound on what a relay between shards could gain.
-var (
-	fast                     = knob.On("FAST")
-	fastRoutes, fastServices sync.Map
-)
-
-type fastRoute struct {
-	peer  protocol.Peer
-	shard *shard
-}
-
-func (s *shard) pass(to *shard, o output) { s.passing[to.bit] = append(s.passing[to.bit], o) }
 
 // A firstShard adds what its node needs in order to keep sessions with the other acceptors.
 type firstShard struct{ *shard }

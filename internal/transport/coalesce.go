@@ -1,13 +1,6 @@
 package transport
 
-import (
-	"github.com/keelwright/keelwright/internal/knob"
-	"time"
-)
-
-var pollInterval, leastAccountsToCoalesce = time.Duration(knob.Int("POLL", 150)) * time.Microsecond, knob.Int("ACC", 48)
-var fixed = time.Duration(knob.Int("FIX", 0)) * time.Millisecond
-var countRule, holdCap, holdShare = time.Duration(knob.Int("COUNT", 0)), time.Duration(knob.Int("CAP", 4)) * time.Millisecond, time.Duration(knob.Int("SHARE", 33))
+import "time"
 
 // A machine that runs hundreds of participants can spend all its CPU on waking them. Queues then
 // grow until the participants happen to find several packets at each wake-up, which takes a hundred
@@ -61,9 +54,6 @@ func (g *coalescer) endWindow(now time.Duration) {
 	if g.interval < announceUntil {
 		g.interval = min(g.interval, target)
 	}
-	if fixed > 0 {
-		g.interval = fixed
-	}
 	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
 	g.windowEnd, g.samples, g.excess, g.largest = now+coalescingWindow, 0, 0, 0
 }
@@ -87,11 +77,8 @@ func (s *session) coalesceUntil() time.Duration {
 	if !s.thrifty || s.over != nil || o.lost > 0 || s.probesOwed > 0 || o.backlog >= maxCoalescedBytes {
 		return 0
 	}
-	if n := time.Duration(s.hastened); n > 0 {
-		if countRule > 0 && n*(n+1)/2*s.hastenedGap > interval*countRule/100 {
-			return 0
-		}
-		interval = min(interval*holdShare/100, holdCap)
+	if s.hastened {
+		interval = min(interval/hastenedShare, maxHastenedHold)
 	}
 	due := s.ackAt // an acknowledgement would wake the peer anyway
 	for _, seg := range o.queue[o.head+o.sent:] {
@@ -106,7 +93,7 @@ func (s *session) coalesceUntil() time.Duration {
 // Hasten has what is queued for p wait for only a part of the interval, if the Endpoint is coalescing.
 func (e *Endpoint) Hasten(p Peer) {
 	if s := e.byPeer.Get(p); s != nil {
-		s.hastened++
+		s.hastened = true
 	}
 }
 

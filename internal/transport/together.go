@@ -19,7 +19,7 @@ const (
 	lightBelow, heavyAbove = 50, 60
 
 	// If the owner has not polled for so long, the first shard does again.
-	ownerPatience = 750 * time.Microsecond
+	ownerPatience = 5 * pollInterval
 )
 
 // together is a Port's choice between the two.
