@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -91,10 +92,10 @@ func (c *Client) Choose(ctx context.Context, retries uint8, avoid protocol.Group
 	return pick(m.candidates), nil
 }
 
-// ChooseRelay returns the acceptor that is to pass on a try's steps.
+// ChooseRelay returns the acceptor that is to pass on a try's steps, unless [pickRelay] finds a better one for a service.
 func (c *Client) ChooseRelay() (relay protocol.AcceptorID) {
 	if candidates := c.coordinators.Load().candidates; len(candidates) > 0 {
-		relay = pickRelay(candidates).Epoch.Series.OpeningAcceptor()
+		relay = pick(candidates).id()
 	}
 	return relay
 }
@@ -110,6 +111,8 @@ type Candidate struct {
 	distance time.Duration // the least round trip to it
 	*WaitStats
 }
+
+func (x Candidate) id() protocol.AcceptorID { return x.Epoch.Series.OpeningAcceptor() }
 
 func (x Candidate) group() protocol.GroupID { return x.Epoch.Series.Group() }
 
@@ -233,18 +236,19 @@ func (x Candidate) slowerThan(wait time.Duration) bool {
 	return time.Duration(min(x.usual.Load(), x.latest.Load())) > wait
 }
 
-// pickRelay chooses the acceptor for a try's steps. It avoids a sole coordinator, which has no time for
-// them, unless the group's other members are much farther away. journal/speed-of-steps.md has the measurements.
-func pickRelay(candidates []Candidate) Candidate {
-	best := pick(candidates)
-	if sole := soleCoordinator(candidates, best.group()); sole != nil && *sole == best {
-		others := 0
-		for _, x := range candidates {
-			if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer {
-				if others++; rand.IntN(others) == 0 {
-					best = x
-				}
-			}
+// pickRelay returns the acceptor for one service's steps. That is the try's own, unless its group has a sole coordinator, which
+// has no time for them. All clients then choose the same one of the other members that are as near, by rendezvous hashing, so
+// that the service's steps can share wake-ups. journal/steps-in-a-crowd.md has the measurements.
+func pickRelay(candidates []Candidate, own protocol.AcceptorID, service string) protocol.AcceptorID {
+	sole := soleCoordinator(candidates, own.Group())
+	if sole == nil {
+		return own
+	}
+	best, highest, name := sole.id(), uint64(0), uint64(crc32.ChecksumIEEE([]byte(service)))
+	for _, x := range candidates {
+		score := rand.NewPCG(name, uint64(x.id())).Uint64()
+		if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer && score >= highest {
+			best, highest = x.id(), score
 		}
 	}
 	return best

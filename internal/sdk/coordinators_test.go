@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -165,11 +166,18 @@ func TestStepsAvoidASoleCoordinatorIfAnotherAcceptorIsAsNear(t *testing.T) {
 	for _, othersAt := range []time.Duration{0, 10 * time.Millisecond} {
 		candidates := []Candidate{{WaitStats: new(WaitStats)}, {distance: othersAt, WaitStats: new(WaitStats)}, {distance: othersAt, WaitStats: new(WaitStats)}}
 		candidates[0].setCoalescing(true)
-		picked := map[*WaitStats]int{}
-		for range 1000 {
-			picked[pickRelay(candidates).WaitStats]++
+		for i := range candidates {
+			candidates[i].Epoch = candidatesOf(1)[i].Epoch
 		}
-		sole, second, third := picked[candidates[0].WaitStats], picked[candidates[1].WaitStats], picked[candidates[2].WaitStats]
+		picked := map[protocol.AcceptorID]int{}
+		for i := range 1000 {
+			service := fmt.Sprint("yard-", i)
+			relay := pickRelay(candidates, pick(candidates).id(), service)
+			if picked[relay]++; pickRelay(candidates, 2, service) != relay {
+				t.Fatalf("two tries chose different relays for %s", service)
+			}
+		}
+		sole, second, third := picked[0], picked[1], picked[2]
 		if othersAt == 0 && (sole > 0 || second < 300 || third < 300) || othersAt > 0 && sole < 950 {
 			t.Errorf("with the others %v away, the three relayed %d, %d and %d tries", othersAt, sole, second, third)
 		}
