@@ -77,9 +77,7 @@ func (s *session) coalesceUntil() time.Duration {
 	if !s.thrifty || s.over != nil || o.lost > 0 || s.probesOwed > 0 || o.backlog >= maxCoalescedBytes {
 		return 0
 	}
-	if s.hastened {
-		interval = min(interval/hastenedShare, maxHastenedHold)
-	}
+	interval = s.hastened.hold(interval)
 	due := s.ackAt // an acknowledgement would wake the peer anyway
 	for _, seg := range o.queue[o.head+o.sent:] {
 		if seg.form != formLazy {
@@ -88,13 +86,6 @@ func (s *session) coalesceUntil() time.Duration {
 		due = min(due, seg.queuedAt+max(min(interval*lazyIntervals, maxLazyHold), interval))
 	}
 	return due
-}
-
-// Hasten has what is queued for p wait for only a part of the interval, if the Endpoint is coalescing.
-func (e *Endpoint) Hasten(p Peer) {
-	if s := e.byPeer.Get(p); s != nil {
-		s.hastened = true
-	}
 }
 
 // Coalescing returns the longest for which a message to p is now held back on purpose.

@@ -217,6 +217,31 @@ func TestHastenedMessagesWaitForAPartOfTheInterval(t *testing.T) {
 	n.await(t, "both messages", 2*ms, l.settled)
 }
 
+func TestAStepIsHeldOnlyWhereAnotherIsLikelyToShareItsWakeUp(t *testing.T) {
+	n := thrifty(t, netfault.Conditions{})
+	n.listener.Coalesce(9*ms, time.Hour)
+	l := newLedger(t, n.listener)
+	step := func() {
+		l.send(50)
+		n.listener.Hasten(n.listener.peer)
+	}
+	for range 20 {
+		step()
+		n.run(20 * ms)
+	}
+	step()
+	n.await(t, "a quiet service's step", ms, l.settled)
+
+	before := n.listener.Stats().PacketsSent
+	for range 1000 {
+		step()
+		n.run(500 * us)
+	}
+	if packets := n.listener.Stats().PacketsSent - before; packets > 250 {
+		t.Errorf("once the service was busy, 1000 steps took %d packets", packets)
+	}
+}
+
 func TestALazyMessageWaitsLongerButLeavesWithAnyOther(t *testing.T) {
 	n := thrifty(t, netfault.Conditions{})
 	n.listener.Coalesce(ms, time.Hour)
