@@ -42,6 +42,8 @@ type pipeline struct {
 	sleep  func(time.Duration)
 	shards []*shard // the first keeps the machine's timer
 
+	shortcuts shortcuts
+
 	// Whoever uses the machine or net holds owner. It is taken before mu.
 	owner     sync.Mutex
 	machine   machine

@@ -36,6 +36,7 @@ type shard struct {
 
 	// Only its own turns use these.
 	collected []input
+	relayed   []output
 	sending   []output
 	routes    map[protocol.Peer]*route
 	layout    protocol.Layout
@@ -87,6 +88,7 @@ func (s *shard) Connected(now protocol.Time, peer protocol.Peer, who protocol.Id
 	s.measure(now, peer)
 	s.tell(func(now protocol.Time) {
 		s.pipe.net.routes[peer] = r
+		s.pipe.shortcuts.routes.Store(peer, r)
 		s.pipe.machine.Connected(now, peer, who)
 	})
 }
@@ -99,6 +101,7 @@ func (s *shard) Disconnected(_ protocol.Time, peer protocol.Peer) {
 	delete(s.routes, peer)
 	s.tell(func(now protocol.Time) {
 		delete(s.pipe.net.routes, peer)
+		s.pipe.shortcuts.routes.Delete(peer)
 		s.pipe.machine.Disconnected(now, peer)
 	})
 }
@@ -118,6 +121,9 @@ func (s *shard) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message)
 			return
 		}
 	}
+	if s.relay(from, m) {
+		return
+	}
 	if submit, ok := m.(protocol.Submit); ok {
 		m = acceptor.Hash(submit) // here, since there are several shards and one machine
 	}
@@ -126,6 +132,7 @@ func (s *shard) Receive(_ protocol.Time, from protocol.Peer, m protocol.Message)
 
 // Tick implements [protocol.Machine]. It gives the machine what this turn has collected, and sends what that has produced.
 func (s *shard) Tick(now protocol.Time) (next protocol.Time) {
+	s.passOn()
 	p, began := s.pipe, s.pipe.now()
 	keepsTimer := s == p.shards[0]
 	p.mu.Lock()

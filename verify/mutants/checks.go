@@ -28,6 +28,7 @@ const stories = "TestSilence.*|TestAnEvenGroup.*|TestAnOperatorCanRelease.*|Test
 
 var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestAKeyGetsNoVote.*|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestALost(Commit|Vote)IsFound.*|TestNoKeyIsFree.*|TestNoVoteRests.*|TestAVoteIsNotRepeated.*|TestAWordCovers.*|TestAServiceThatReachesOnly.*|TestACommitThatOnlyAClosing.*|TestACloserPassesOn.*|TestOlderCommitsThat.*|TestOneWordSuits.*|TestACopyThatStarts.*|TestARe(start|tirement)AfterAReplacement.*|TestTheVoteOfAProcess.*|TestNoFloorPasses.*|TestATagShows.*|TestAStoreBelongs.*|TestAProcessFindsThat.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has|Asks).*|TestOwnBallot.*|TestDirectVotes.*")},
+	{"shortcuts", []string{protocol}, false, goTest(protocol, "TestAShortcutPasses.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
 	{"changes of size", []string{protocol}, false, goTest(protocol, "Test.*OfAnotherSize.*")},
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*|TestAWordCovers.*")},

@@ -34,6 +34,7 @@
 //	expiry.go, tombstones.go          how a list is dropped, and what is left of it
 //	growth.go, handover.go            many groups, and how one joins or retires
 //	relay.go                          calls that a client makes before it submits, and their results
+//	shortcut.go                       what other threads need in order to relay those calls themselves
 //	pause.go                          an operator's pause of some services
 //	maintenance.go                    the periodic work of all the components
 //	inspect.go                        what an operator relies on before taking a disk away

@@ -88,6 +88,7 @@ func (svc *service) anyReplica(now protocol.Time, affinity uint16) (best *sessio
 func (cr *callRelay) onIntroduce(from *session, m protocol.Introduce) {
 	if from.replica == 0 && m.Replica != 0 {
 		from.replica = m.Replica
+		cr.peers.publishShortcuts(from)
 		cr.net.Send(from.peer, protocol.Welcome{Retention: cr.cfg.Retention})
 	}
 }
