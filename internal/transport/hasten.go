@@ -21,15 +21,16 @@ func (e *Endpoint) Hasten(p Peer) {
 }
 
 // hold returns how long the waiting messages may be held, in place of the coalescing interval. Each further one that is
-// awaited delays all those before it by a gap, and a batch may spend one interval on that in all.
+// awaited delays all those before it by a gap, and a batch may spend only so much on that in all. A long
+// interval means that wake-ups are dear, and then nearly every step is held.
 func (h *hastening) hold(interval time.Duration) time.Duration {
 	switch n := h.waiting; {
 	case n == 0:
 		return interval
-	case n*(n+1)/2*h.gap > interval:
+	case n*(n+1)/2*h.gap > interval*interval/hastenedBreakEven:
 		return 0
 	}
-	return min(interval/hastenedShare, maxHastenedHold)
+	return interval / hastenedShare
 }
 
 // release notes that they are being sent.

@@ -227,7 +227,7 @@ func TestAStepIsHeldOnlyWhereAnotherIsLikelyToShareItsWakeUp(t *testing.T) {
 	}
 	for range 20 {
 		step()
-		n.run(20 * ms)
+		n.run(50 * ms)
 	}
 	step()
 	n.await(t, "a quiet service's step", ms, l.settled)
