@@ -1,4 +1,4 @@
-// Package spare keeps objects for reuse. Unlike a [sync.Pool] it keeps them across collections, and within its owner,
+// Package spare keeps memory ready for use. Unlike a [sync.Pool] it keeps that across collections, and within its owner,
 // which matters to a process whose caches are cold at every wake-up. journal/a-shorter-path.md has the measurements.
 package spare
 

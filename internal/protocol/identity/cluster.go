@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash/fnv"
-	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -22,8 +21,10 @@ func TagOf(cluster string) ClusterTag {
 	return ClusterTag(sum[:])
 }
 
-// Sign returns what a store is to save as a part's roster.
-func (t ClusterTag) Sign(roster protocol.Roster) []byte { return slices.Concat(roster, t[:]) }
+// Sign returns what a store is to save as a part's roster. It uses room if that is enough.
+func (t ClusterTag) Sign(room []byte, roster protocol.Roster) []byte {
+	return append(append(room[:0], roster...), t[:]...)
+}
 
 // An Owner is whose a part is.
 type Owner uint8

@@ -69,12 +69,12 @@ func TestAListThatNoMarkCoversIsFullOnlyOnceItIsBothOldAndLong(t *testing.T) {
 func TestATagShowsWhoseAPartIs(t *testing.T) {
 	roster := (&protocol.Submit{Ops: []protocol.Op{{Service: "yard"}, {Service: "abcde"}}}).Roster() // whose last name is as long as a tag
 	id, live := roster.ID(protocol.Epoch{}), TagOf("live")
-	for want, saved := range map[Owner][]byte{Ours: live.Sign(roster), Theirs: TagOf("staging").Sign(roster), Unsigned: roster} {
+	for want, saved := range map[Owner][]byte{Ours: live.Sign(nil, roster), Theirs: TagOf("staging").Sign(nil, roster), Unsigned: roster} {
 		if got, owner := live.Read(id, saved); owner != want || !slices.Equal(got, roster) {
 			t.Errorf("the owner %d is read as %d, with the roster %q", want, owner, got)
 		}
 	}
-	if protocol.Roster(live.Sign(roster)).Services(id) != nil {
+	if protocol.Roster(live.Sign(nil, roster)).Services(id) != nil {
 		t.Error("an earlier release would take the tag for a part of the roster")
 	}
 }
