@@ -16,7 +16,7 @@ var (
 // Prepare implements [keelwright.Store] by running the handler.
 func (db *DB) Prepare(ctx context.Context, req keelwright.Request) error {
 	db.mu.Lock()
-	tx := &Tx{db: db, ctx: ctx, change: db.changes.Get()}
+	tx := db.txs.New(Tx{db: db, ctx: ctx, change: db.changes.Get()})
 	done, err := db.answered(req.Part)
 	db.mu.Unlock()
 	if done {
@@ -128,8 +128,10 @@ func (db *DB) carryOut(outcome byte, tx *Tx) {
 	}
 	db.held.Delete(tx.part)
 	tx.release()
-	if tx.reusable && !tx.saved { // a checkpoint may still be writing the record
-		db.changes.Put(tx.change)
+	if tx.reusable {
+		if !tx.saved { // or a checkpoint may still be writing the record
+			db.changes.Put(tx.change)
+		}
 		tx.change = nil
 	}
 }

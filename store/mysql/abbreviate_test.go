@@ -21,7 +21,7 @@ func amongMany(n uint32) keelwright.Request {
 		submit.Ops = append(submit.Ops, protocol.Op{Service: fmt.Sprint("customs-declarations-", len(submit.Ops))})
 	}
 	roster := submit.Roster()
-	req.Tx, req.Roster = roster.ID(protocol.IDFromBytes(req.Tx).Epoch).Bytes(), identity.TagOf("harbor").Sign(roster)
+	req.Tx, req.Roster = roster.ID(protocol.IDFromBytes(req.Tx).Epoch).Bytes(), identity.TagOf("harbor").Sign(nil, roster)
 	return req
 }
 

@@ -34,7 +34,7 @@ func (c *crowd) hold(lastService string) (req keelwright.Request, fits bool, _ e
 	}
 	submit.Ops[11].Service = lastService
 	req = sqltest.Request(c.n, fmt.Sprint(c.n))
-	req.Roster = identity.TagOf("harborline").Sign(submit.Roster())
+	req.Roster = identity.TagOf("harborline").Sign(nil, submit.Roster())
 	if err := c.store.Prepare(c.t.Context(), req); err != nil {
 		return req, false, err
 	}
