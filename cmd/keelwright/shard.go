@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -21,12 +22,15 @@ func shardCommand() *cobra.Command {
 lets move slots. It can read and replace all of a service's data, so keep it as you keep the admin's.`,
 		Example: `  keelwright shard add billing.shard-3 --profile ` + shard.Mover + `.toml`,
 	}
-	cmd.AddCommand(shardAddCommand(), shardStatusCommand(), shardRepairCommand())
+	var asJSON bool
+	jsonFlag(cmd, &asJSON)
+	cmd.PersistentFlags().AddFlagSet(cmd.Flags())
+	cmd.AddCommand(shardAddCommand(&asJSON), shardStatusCommand(&asJSON), shardRepairCommand(&asJSON))
 	return cmd
 }
 
 // withMover has a command work on the service or the shard that its argument names.
-func withMover(cmd *cobra.Command, run func(m *reshard.Mover, named int) error) *cobra.Command {
+func withMover(cmd *cobra.Command, asJSON *bool, run func(m *reshard.Mover, named int) error) *cobra.Command {
 	profile := cmd.Flags().String("profile", "", "the client's profile `FILE`")
 	require(cmd, "profile")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -38,13 +42,19 @@ func withMover(cmd *cobra.Command, run func(m *reshard.Mover, named int) error) 
 			return err
 		}
 		service, n := shard.Split(args[0])
-		report := func(format string, args ...any) { fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...) }
+		report := func(format string, args ...any) {
+			line := fmt.Appendf(nil, format, args...)
+			if *asJSON {
+				line, _ = json.Marshal(map[string]string{"progress": string(line)}) // which cannot fail
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\n", line)
+		}
 		return errors.Join(run(&reshard.Mover{Client: client, Service: service, Report: report}, n), client.Close())
 	}
 	return cmd
 }
 
-func shardAddCommand() *cobra.Command {
+func shardAddCommand(asJSON *bool) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add SERVICE.shard-N",
 		Short: "Give a new shard its share of a service's slots, under load",
@@ -56,7 +66,7 @@ way, run it again to go on.`,
 		Example: `  keelwright shard add billing.shard-3 --profile ` + shard.Mover + `.toml`,
 		Args:    oneArgument("the new shard's name"),
 	}
-	return withMover(cmd, func(m *reshard.Mover, n int) error {
+	return withMover(cmd, asJSON, func(m *reshard.Mover, n int) error {
 		if n == 0 {
 			return fmt.Errorf("a new shard's name is %s to %s", shard.Name("SERVICE", 1), shard.Name("SERVICE", shard.MaxShards-1))
 		}
@@ -64,7 +74,7 @@ way, run it again to go on.`,
 	})
 }
 
-func shardRepairCommand() *cobra.Command {
+func shardRepairCommand(asJSON *bool) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "repair SERVICE",
 		Short: "Let a shard serve again after its store was restored",
@@ -75,7 +85,7 @@ This asks every shard, and gives each slot to its latest owner. They must all be
 	}
 	shards := cmd.Flags().Int("shards", 0, "the `NUMBER` of shards that the service has, counting the first")
 	require(cmd, "shards")
-	return withMover(cmd, func(m *reshard.Mover, _ int) error {
+	return withMover(cmd, asJSON, func(m *reshard.Mover, _ int) error {
 		if *shards < 1 || *shards > shard.MaxShards {
 			return fmt.Errorf("a service has 1 to %d shards", shard.MaxShards)
 		}
@@ -92,7 +102,7 @@ type shardStatus struct {
 	Restored int    `json:"restored"`
 }
 
-func shardStatusCommand() *cobra.Command {
+func shardStatusCommand(asJSON *bool) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status SERVICE",
 		Short: "Count each shard's slots",
@@ -101,9 +111,7 @@ them, and keeps back because it was restored. Any client's profile will do.`,
 		Example: `  keelwright shard status billing --profile client.toml`,
 		Args:    oneArgument("the service's name"),
 	}
-	var asJSON bool
-	jsonFlag(cmd, &asJSON)
-	return withMover(cmd, func(m *reshard.Mover, n int) error {
+	return withMover(cmd, asJSON, func(m *reshard.Mover, n int) error {
 		survey, errs := m.Survey(cmd.Context(), n+1)
 		for len(survey) < shard.MaxShards && (len(survey) == 1 || errs[len(errs)-1] == nil) && m.Exists(cmd.Context(), len(survey)) {
 			survey, errs = m.Survey(cmd.Context(), len(survey)+1) // no other shard knows of one that has no slots yet
@@ -118,7 +126,7 @@ them, and keeps back because it was restored. Any client's profile will do.`,
 					count(shard.Receiving, shard.Leftover), t.Count(func(e shard.Entry) bool { return e.Doubt })})
 			}
 		}
-		if asJSON {
+		if *asJSON {
 			return cmp.Or(printJSON(cmd.OutOrStdout(), all), errors.Join(errs...))
 		}
 		table := newTable(cmd.OutOrStdout())

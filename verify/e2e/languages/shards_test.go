@@ -73,7 +73,7 @@ func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
 		_, err := w.db.Exec(fmt.Sprintf(copying, language) + ";" + fmt.Sprintf(copying, schemaOf(shard.Name(language, 1))))
 		w.check(err)
 		w.command("shard", "add", shard.Name(language, 1), "--profile", mover)
-		if status := w.command("shard", "status", language, "--profile", w.cluster.Client()); strings.Count(status, " 512 ") != 2 {
+		if status := w.command("shard", "status", language, "--json", "--profile", w.cluster.Client()); strings.Count(status, `"open": 512`) != 2 {
 			t.Errorf("the shards do not have half each:\n%s", status)
 		}
 	}
