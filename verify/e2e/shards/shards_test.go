@@ -12,9 +12,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -259,6 +262,28 @@ func TestAWrongCopyFunctionStopsTheMoveAndLosesNothing(t *testing.T) {
 		check(db.QueryRow(`SELECT count(*), count(*) FILTER (WHERE customer = $1) FROM invoices`, customer).Scan(&all, &own))
 		if all != 1200 || own != all {
 			t.Errorf("the shard of %s has %d invoices, and %d are that customer's", customer, all, own)
+		}
+	}
+}
+
+func TestTriesThatMeetAtTheirKeyMakeNoOtherWorkQueue(t *testing.T) {
+	b := newBank(t, newEmbedded)
+	var slow atomic.Pointer[keelwright.ID]
+	db := newEmbedded(t).(embeddedBranch)
+	b.start(0, slowCommit{db, db, &slow})
+	b.cluster.Await(service)
+	c := b.dial("desk", keelwright.WithTrace(keelwright.Trace{Submit: func(_ context.Context, id keelwright.ID, _ []keelwright.Op) { slow.Store(&id) }}))
+	must(patiently(func() (keelwright.Result, error) { return byExec(b.ctx(), c, "c/held") }))
+	defer slow.Store(nil)
+
+	ctx, cancel := context.WithTimeout(b.ctx(), 300*time.Millisecond)
+	defer cancel()
+	if _, err := byExec(ctx, c, "c/held"); !errors.Is(err, keelwright.ErrUnknown) {
+		t.Fatalf("while its key is held, a second try gave %v", err)
+	}
+	for n := range 100 { // with a context that has ended, a try gets only a turn that is free
+		if _, ok := sdk.ClientOf(c).Turns.Take(ctx, []protocol.Op{{Service: service}}, 0); !ok {
+			t.Fatalf("a try had to queue with %d in flight", n)
 		}
 	}
 }
