@@ -103,6 +103,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.
 - [splitting-the-coordinator](splitting-the-coordinator.md): The coordinator is seven parts, each with one job.
 - [speed-of-steps](speed-of-steps.md): Where a step's time goes.
+- [steps-in-a-crowd](steps-in-a-crowd.md): Shards relay steps, and a step is held only if another is expected.
 
 ## Files on disk
 
