@@ -85,7 +85,7 @@ The controls had a p50 of 38 to 44 ms and a p99 of 73 to 83. Each row is against
 The trial's relay checked nothing. The real one has the state machine publish a frozen list of a service's replicas while all are well, and withdraw it in the round in which anything changes.
 A cache that expires was simpler, but would have sent calls to a replaced store for as long as it lasted. The simulator has no shards, so a test compares the two paths' choices under random events.
 
-A step's `Call` is also made only when its handler looks for it now. With other work on services, that took their garbage from 21 KB a booking to 17.
+A step's `Call` is also made only when its handler looks for it now. With other work on services, that took their garbage from 22 KB a booking to 19, in a small run on a shared machine.
 
 ## Wrong guesses
 
