@@ -28,6 +28,7 @@ type booker struct {
 	*process
 	machine *client.Client
 	epochs  []protocol.Epoch
+	toldAt  time.Duration // of those
 }
 
 type booking struct {
@@ -38,7 +39,7 @@ type booking struct {
 func (w *world) addBooker() {
 	b := &booker{process: w.addProcess(pki.RoleClient, "web", "")}
 	n := node.New(b.transport())
-	b.machine = client.New(w.acceptors, n, func(open []protocol.Epoch) { b.epochs = open })
+	b.machine = client.New(w.acceptors, n, func(open []protocol.Epoch) { b.epochs, b.toldAt = open, w.now })
 	b.begin(n, b.machine)
 	w.bookers = append(w.bookers, b)
 }
@@ -92,7 +93,10 @@ func (b *booker) try(k *booking) {
 		delete(w.waiting, k)
 	}
 	b.later(0, func() {
-		if len(b.epochs) == 0 {
+		if len(b.epochs) == 0 && w.now < b.toldAt+flow.OutageAfter { // Commit waits that long for an acceptor
+			w.after(5*ms, func() { b.try(k) })
+			return
+		} else if len(b.epochs) == 0 {
 			done(client.Result{Why: protocol.Why{Cause: protocol.NoQuorum}})
 			return
 		}
