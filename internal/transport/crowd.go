@@ -74,7 +74,7 @@ func isFirstPiece(piece []byte) bool { return len(piece) > 0 && piece[0] == 0 }
 
 // putOff tells a dialer to come back just after the last one that was told so, but soon.
 func (l *listener) putOff(now time.Duration, to netip.AddrPort, id sessionID, c cookie) {
-	l.calledUntil = min(max(l.calledUntil, now+minFlightGap)+time.Second/time.Duration(l.e.port.share(recallsPerSecond)), now+maxRecallWait)
+	l.calledUntil = min(max(l.calledUntil, now+minFlightGap)+recallGap, now+maxRecallWait)
 	l.e.sendControl(to, kindWait, id, c[:], binary.BigEndian.AppendUint16(nil, uint16((l.calledUntil-now).Milliseconds())))
 }
 
