@@ -15,9 +15,9 @@ import (
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
-// shardsFor is how many sockets suit a process that may run so many threads at once. One is for the other acceptors.
+// ShardsFor is how many sockets suit a process that may run so many threads at once. One is for the other acceptors.
 // With fewer than four threads, more would only take turns with each other and the log.
-func shardsFor(threads int) int {
+func ShardsFor(threads int) int {
 	if threads < 4 {
 		return 1
 	}
@@ -36,7 +36,7 @@ type links []runningLink
 
 // openLinks binds the acceptor's port, and starts the pipeline unless it fails.
 func (s *server) openLinks(ctx context.Context, first *node.Node, cfg transport.Config, pipe *pipeline) (links, error) {
-	port, unsplit, err := transport.OpenPort(ctx, s.profile.Server.Listen, cmp.Or(s.Shards, shardsFor(runtime.GOMAXPROCS(0))), isAcceptor)
+	port, unsplit, err := transport.OpenPort(ctx, s.profile.Server.Listen, cmp.Or(s.Shards, ShardsFor(runtime.GOMAXPROCS(0))), isAcceptor)
 	if err != nil {
 		return nil, err
 	}

@@ -66,6 +66,11 @@ func OpenPort(ctx context.Context, addr string, wanted int, forFirst func(*x509.
 	return p, unsplit, nil
 }
 
+// NewVirtualPort returns a Port with no sockets, for an owner that deals the packets out to the shards itself.
+func NewVirtualPort(shards int) *Port {
+	return &Port{conns: make([]*net.UDPConn, shards), forFirst: func(*x509.Certificate) bool { return false }}
+}
+
 // Shards is the number of sockets.
 func (p *Port) Shards() int { return max(len(p.conns), 1) }
 

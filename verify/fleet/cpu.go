@@ -22,49 +22,46 @@ const (
 	batchPackets  = 64
 )
 
-// A cpu makes an acceptor's work take time. Its one endpoint stands for all the shards of a real link, and is
-// as quick as they are together. The state machine runs beside them.
+// A cpu makes the work of one shard of an acceptor's link take time.
 type cpu struct {
-	shards     int
-	socket     []transport.Packet
-	freeAt     time.Duration
-	handshakes []time.Duration // when each of their threads is free
-	stalled    time.Duration   // the state machine's work since the last turn
-}
-
-func newCPU(cores int) *cpu {
-	return &cpu{shards: min(max(cores/2, 1), 4), handshakes: make([]time.Duration, transport.HandshakeThreads(cores))}
+	member *member
+	socket []transport.Packet
+	freeAt time.Duration
 }
 
 func (c *cpu) enqueue(packet transport.Packet) {
-	if len(c.socket) < c.shards*socketPackets {
+	if len(c.socket) < socketPackets {
 		c.socket = append(c.socket, packet)
 	}
 }
 
-// turn reads as much as a [transport.Loop] would, and returns how soon the next is due.
+// turn reads as much as a [transport.Loop] would, and returns how soon the next is due. The state machine runs beside the
+// shards, but none sends or reads more until it has finished what it was given.
 func (c *cpu) turn(p *process) time.Duration {
-	batch := c.socket[:min(len(c.socket), max(c.shards*batchPackets, 2*p.node.Endpoint.Sessions()))]
+	w := p.w
+	batch := c.socket[:min(len(c.socket), max(batchPackets, 2*p.node.Endpoint.Stats().Sessions))]
 	for _, packet := range batch {
 		p.node.Endpoint.Receive(p.clock(), packet.Addr, packet.Data)
 	}
 	c.socket = c.socket[len(batch):]
-	spent := time.Duration(len(batch)) * readCost / time.Duration(c.shards)
+	spent := time.Duration(len(batch)) * readCost
 	next := p.step(func(to netip.AddrPort, packet []byte) {
-		spent += sendCost / time.Duration(c.shards)
-		p.emitIn(max(spent, c.stalled), to, packet)
+		spent += sendCost
+		p.emitIn(max(spent, c.member.busyUntil-w.now), to, packet)
 	})
-	p.w.tally.link += spent * time.Duration(c.shards)
-	p.w.tally.longestTurn = max(p.w.tally.longestTurn, spent)
-	if c.freeAt, c.stalled = p.w.now+max(spent, c.stalled, pollInterval), 0; len(c.socket) > 0 {
+	w.tally.link, w.tally.longestTurn = w.tally.link+spent, max(w.tally.longestTurn, spent)
+	if c.freeAt = max(w.now+max(spent, pollInterval), c.member.busyUntil); len(c.socket) > 0 {
 		return 0
 	}
 	return next
 }
 
-// handshake returns how long a step takes, with its wait for a thread.
-func (c *cpu) handshake(now, cost time.Duration) time.Duration {
-	thread := &c.handshakes[slices.Index(c.handshakes, slices.Min(c.handshakes))]
+// handshakeThreads has the time at which each is free.
+type handshakeThreads []time.Duration
+
+// step returns how long one takes, with its wait for a thread.
+func (h handshakeThreads) step(now, cost time.Duration) time.Duration {
+	thread := &h[slices.Index(h, slices.Min(h))]
 	*thread = max(*thread, now) + cost
 	return *thread - now
 }

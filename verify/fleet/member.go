@@ -16,6 +16,7 @@ import (
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/storage/archive"
 	"github.com/keelwright/keelwright/internal/storage/wal"
+	"github.com/keelwright/keelwright/internal/transport"
 )
 
 const logDir = "/log"
@@ -23,13 +24,14 @@ const logDir = "/log"
 // A member is an acceptor with its disk. As in a real one, the state machine takes its inputs in rounds, and its messages
 // are encoded afterwards, so that a round can be timed by itself.
 type member struct {
-	*process
+	*process // its first shard
 	*acceptor.Acceptor
-	protocol.Network
 	self  protocol.Member
 	fs    vfs.FS
 	lists lists
 
+	shards         []*process
+	busyUntil      time.Duration // its state machine
 	boot           *server.Incarnation
 	inputs         []func(protocol.Time)
 	detacher       server.Detacher
@@ -61,28 +63,75 @@ func (m *member) start() {
 		cfg.Services = append(cfg.Services, s.name)
 	}
 	boot, err := server.OpenIncarnation(0, server.IncarnationConfig{
-		Network:  func(n protocol.Network) protocol.Network { m.Network = n; return m },
+		Network:  func(protocol.Network) protocol.Network { return m },
 		Acceptor: cfg, Transport: m.transport(), FS: m.fs, LogDir: logDir, Log: wal.Options{Rand: w.entropy}, Archive: m.lists,
 	})
 	must(err)
-	m.boot, m.Acceptor, m.cpu, m.syncing, m.inputs = boot, boot.Acceptor, newCPU(w.cores), false, nil
+	m.boot, m.Acceptor, m.syncing, m.inputs = boot, boot.Acceptor, false, nil
 	m.roles, m.sessions = map[protocol.Peer]protocol.Role{}, map[protocol.Role]int{}
-	boot.Endpoint.Offload = func(_ time.Duration, work func(), done func(time.Duration)) {
-		m.later(m.cpu.handshake(w.now, w.shape.handshake/2), func() {
-			work()
-			done(m.clock())
-		})
-	}
-	m.begin(boot.Node, m)
+	m.openShards()
 	m.every(100*ms, func() { must(boot.Log.Maintain()) })
 	m.every(5*time.Second, m.checkpoint)
+}
+
+func (m *member) openShards() {
+	w := m.w
+	port, threads := transport.NewVirtualPort(server.ShardsFor(w.cores)), make(handshakeThreads, transport.HandshakeThreads(w.cores))
+	m.shards = []*process{m.process}
+	m.begin(m.boot.Node, m)
+	for len(m.shards) < port.Shards() {
+		shard := &process{w: w, index: m.index, certificate: m.certificate}
+		shard.attach(m.node.Sibling(m.transport()), laterShard{m, m})
+		m.shards = append(m.shards, shard)
+	}
+	for i, shard := range m.shards {
+		port.Join(i, shard.node.Endpoint)
+		shard.cpu = &cpu{member: m}
+		shard.node.Endpoint.Offload = func(_ time.Duration, work func(), done func(time.Duration)) {
+			shard.later(threads.step(w.now, w.shape.handshake/2), func() {
+				work()
+				done(shard.clock())
+			})
+		}
+	}
+}
+
+// A laterShard leaves the state machine's timer, and the dialling of other acceptors, to the first.
+type laterShard struct {
+	protocol.Machine
+	member *member
+}
+
+func (s laterShard) Tick(now protocol.Time) protocol.Time {
+	if len(s.member.inputs) > 0 {
+		s.member.turnIn(max(s.member.Tick(now)-now, 0))
+	}
+	return protocol.Never
+}
+
+func (m *member) shardOf(p protocol.Peer) *process {
+	return m.shards[transport.Peer(p).Shard(len(m.shards))]
+}
+
+// shardFor takes the index of a process. The acceptors come first.
+func (m *member) shardFor(sender uint16) *process {
+	if int(sender) < m.w.acceptors || len(m.shards) == 1 {
+		return m.process
+	}
+	return m.shards[1+int(sender)%(len(m.shards)-1)]
+}
+
+func (m *member) kill() {
+	for _, shard := range m.shards {
+		shard.node = nil
+	}
 }
 
 func (m *member) checkpoint() {
 	part := func(f func()) { m.w.tally.checkpoints = append(m.w.tally.checkpoints, m.timed(f)) }
 	var more bool
 	if part(func() { more = m.BeginCheckpoint(m.clock()) }); more {
-		m.later(m.cpu.stalled+pollInterval, m.checkpoint)
+		m.later(max(m.busyUntil-m.w.now, 0)+pollInterval, m.checkpoint)
 		return
 	}
 	var keepFrom uint64
@@ -106,7 +155,7 @@ func (m *member) timed(f func()) (took time.Duration) {
 	began := threadTime()
 	f()
 	took = threadTime() - began
-	m.cpu.stalled += took
+	m.busyUntil = max(m.busyUntil, m.w.now) + took
 	m.w.tally.machines[m.self] += took
 	return took
 }
@@ -147,7 +196,8 @@ func (m *member) Tick(now protocol.Time) (next protocol.Time) {
 	m.w.tally.noteTick(m.w.now, m.self, m.timed(func() { next = m.Acceptor.Tick(now) }))
 	for _, o := range m.outputs {
 		m.w.tally.messages[reflect.TypeOf(o.message)]++
-		m.Network.Send(o.to, o.message)
+		m.shardOf(o.to).node.Send(o.to, o.message)
+		m.shardOf(o.to).turnIn(0)
 	}
 	m.inputs, m.outputs = m.inputs[:0], m.outputs[:0]
 	must(m.boot.Err())
@@ -157,11 +207,17 @@ func (m *member) Tick(now protocol.Time) (next protocol.Time) {
 	return next
 }
 
-// Send implements [protocol.Network].
+// Send and the methods after it implement [protocol.Network].
 func (m *member) Send(to protocol.Peer, message protocol.Message) {
 	if message = m.detacher.Detach(message); message != nil {
 		m.outputs = append(m.outputs, output{to, message})
 	}
+}
+
+func (m *member) RoundTrip(p protocol.Peer) time.Duration { return m.shardOf(p).node.RoundTrip(p) }
+func (m *member) Distance(p protocol.Peer) time.Duration  { return m.shardOf(p).node.Distance(p) }
+func (m *member) Behind(now protocol.Time, p protocol.Peer) time.Duration {
+	return m.shardOf(p).node.Behind(now, p)
 }
 
 func (m *member) sync() {

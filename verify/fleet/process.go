@@ -36,7 +36,7 @@ type process struct {
 	node    *node.Node // nil while it is down
 	born    time.Duration
 	turnDue time.Duration
-	cpu     *cpu // nil unless it is an acceptor
+	cpu     *cpu // nil unless it is a shard of an acceptor's link
 }
 
 func (w *world) addProcess(role pki.Role, name, query string) *process {
@@ -56,16 +56,18 @@ func (p *process) transport() transport.Config {
 	return transport.Config{Listen: id.Role == pki.RoleAcceptor, Handshaker: p, Rand: p.w.entropy}
 }
 
-func (p *process) begin(n *node.Node, m protocol.Machine) {
+func (p *process) attach(n *node.Node, m protocol.Machine) {
 	p.node, p.born, p.turnDue = n, p.w.now, protocol.Never
 	n.Attach(m)
+}
+
+func (p *process) begin(n *node.Node, m protocol.Machine) {
+	p.attach(n, m)
 	n.Follow(p.w.seeds, func(to config.Acceptor) func() {
 		return n.Endpoint.Dial(p.w.members[to.Member()].address(), pki.AcceptorName(to.ID)).HangUp
 	})
 	p.turnIn(0)
 }
-
-func (p *process) kill() { p.node = nil }
 
 func (p *process) clock() time.Duration { return p.w.now - p.born }
 
@@ -123,6 +125,7 @@ func (p *process) receive(packet transport.Packet) {
 	case p.node == nil:
 		return
 	case p.cpu != nil:
+		p = p.cpu.member.shardFor(packet.Addr.Port())
 		p.cpu.enqueue(packet)
 	default:
 		p.node.Endpoint.Receive(p.clock(), packet.Addr, packet.Data)
