@@ -96,6 +96,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
+- [crowded-zones](crowded-zones.md): Coalescing across zones, and what a failure costs at peak.
 - [own-machines](own-machines.md): What limits the main job when services have machines and disks of their own.
 - [runs-at-126a4212](runs-at-126a4212.md): Every run behind the current results, beside `28b0bb78`, and what got worse.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
