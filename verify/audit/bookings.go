@@ -37,7 +37,7 @@ const (
 )
 
 func (s settings) booking(name string) booking {
-	random, services := rand.New(rand.NewChaCha8(sha256.Sum256([]byte(name)))), s.services()
+	random, services := rand.New(rand.NewChaCha8(sha256.Sum256([]byte(name)))), s.callees()
 	b := booking{name: name, steps: random.IntN(2) == 0, readYourWrites: random.IntN(2) == 0}
 	b.saved = !b.steps && random.IntN(3) == 0
 	if !b.saved && random.IntN(2) == 0 {
@@ -48,7 +48,11 @@ func (s settings) booking(name string) booking {
 		if random.IntN(100) == 0 || s.Habits.Hot {
 			o.key = "hot"
 		}
-		b.ops = append(b.ops, keelwright.Op{Service: services[i], Payload: []byte(o.String())})
+		b.ops = append(b.ops, s.op(services[i], o))
+	}
+	if s.Habits.Alone {
+		b.saved, b.keyAt, b.ops = false, services[0], b.ops[:1]
+		b.ops[0].Service = b.keyAt
 	}
 	if b.steps && random.IntN(3) == 0 {
 		b.ops = append(b.ops, b.ops[0])
@@ -63,7 +67,8 @@ type attempt struct {
 	booking, call string
 	runs          []string      // the results of the steps, in the latest try
 	since         time.Duration // the call began
-	submitted     time.Duration // and its latest transaction was submitted
+	wait          time.Duration // that its context allows
+	submitted     time.Duration // its latest transaction was submitted
 }
 
 type attemptKey struct{}
@@ -79,12 +84,12 @@ func (c *client) pursue(ctx context.Context, b booking, wait time.Duration) {
 		return
 	}
 	if c.Habits.LateKeys {
-		if end := now() + c.Retention; c.attempt(b, wait) == committed && b.keyAt != "" && untilJustBefore(ctx, end) {
+		if end := now() + c.KeyRetention; c.attempt(b, wait) == committed && b.keyAt != "" && untilJustBefore(ctx, end) {
 			c.attempt(b, longWait)
 		}
 		return
 	}
-	if b.keyAt != "" && rand.N(3) == 0 {
+	if b.keyAt != "" && (rand.N(3) == 0 || c.Habits.Alone) {
 		c.offerKey(c.outbox, b.name)
 	}
 	for c.attempt(b, wait) == unknown && b.keyAt != "" && ctx.Err() == nil {
@@ -112,6 +117,7 @@ func untilJustBefore(ctx context.Context, end time.Duration) bool {
 
 func (c *client) attempt(b booking, wait time.Duration) string {
 	a := newAttempt(b)
+	a.wait = wait
 	ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), attemptKey{}, a), wait)
 	defer cancel()
 	var opts []keelwright.TxOption
@@ -168,6 +174,9 @@ func (c *client) step(ctx context.Context, op keelwright.Op) ([]byte, error) {
 	if c.joins(op.Service) {
 		return c.callJoined(ctx, op)
 	}
+	if op.By != "" {
+		ctx = keelwright.By(ctx, op.By)
+	}
 	return keelwright.Step(ctx, op.Service, op.Payload)
 }
 
@@ -178,6 +187,9 @@ func (c *client) submitAndAwait(ctx context.Context, b booking, wait time.Durati
 	if err != nil {
 		return
 	}
+	if c.Sharded {
+		b.ops = tx.Ops() // which name the shards
+	}
 	c.beganBooking(a, tx.ID(), b.ops)
 	save(c.outbox, tx)
 	result := c.submit(tx, wait)
@@ -186,7 +198,7 @@ func (c *client) submitAndAwait(ctx context.Context, b booking, wait time.Durati
 	}
 	if result == committed {
 		c.await(a, tx.ID(), b)
-		if c.Habits.LateKeys && untilJustBefore(ctx, a.since+c.Retention) {
+		if c.Habits.LateKeys && untilJustBefore(ctx, a.since+c.KeyRetention) {
 			c.await(&attempt{booking: b.name, call: a.call, since: now()}, tx.ID(), b)
 		}
 	}
@@ -204,6 +216,10 @@ func (c *client) revisit(begun event, id keelwright.ID) {
 	if b := c.booking(begun.Booking); b.keyAt != "" {
 		c.attempt(b, longWait)
 	} else if !b.steps {
+		b.ops = nil
+		for service := range begun.Ops { // which name any shards
+			b.ops = append(b.ops, keelwright.Op{Service: service})
+		}
 		c.await(&attempt{booking: b.name, call: begun.Call, since: now()}, id, b)
 	}
 }
@@ -221,7 +237,7 @@ func (c *client) beganBooking(a *attempt, id keelwright.ID, ops []keelwright.Op)
 // report records what a call returned. If that promises that the work can be read, it reads it.
 func (c *client) report(a *attempt, result keelwright.Result, err error, readable bool) string {
 	e := answer(result.ID.String(), a.since, err)
-	e.Kind, e.At, e.Booking, e.Call = returned, now(), a.booking, a.call
+	e.Kind, e.At, e.Booking, e.Call, e.Wait = returned, now(), a.booking, a.call, a.wait
 	if errors.As(err, new(*keelwright.UnappliedError)) {
 		if c.booking(a.booking).keyAt != "" && errors.Is(err, keelwright.ErrUnknown) { // with a key, it must match that too
 			e.Result = strings.TrimPrefix(strings.TrimPrefix(e.Result, unknown), expired)

@@ -71,6 +71,8 @@ type checker struct {
 	verdict
 	*timeline
 	retention time.Duration
+	keysKept  time.Duration
+	sharded   bool
 	stores    map[string]string
 	habits    habits
 	booking   func(name string) booking
@@ -84,6 +86,9 @@ type checker struct {
 	storeLosses map[string][]event // by service
 	admissions  map[string][]event // each service's refusals, the operator's words, and the parts that it found lost
 
+	bookings map[string][]*transaction // the commits of each
+	runs     map[string][]string       // in the ledgers, by booking
+
 	failedBegins []event
 	upsets       []time.Duration // floods and restarts, which may leave a queue behind
 	machine      []event         // the samples of how starved it was
@@ -94,6 +99,8 @@ func check(events []event, s settings) verdict {
 		verdict:   verdict{counts: map[string]int{}},
 		timeline:  newTimeline(events),
 		retention: s.Retention,
+		keysKept:  max(s.Retention, s.KeyRetention),
+		sharded:   s.Sharded,
 		stores:    s.Stores,
 		habits:    s.Habits,
 		booking:   s.booking,
@@ -106,7 +113,7 @@ func check(events []event, s settings) verdict {
 		storeLosses: map[string][]event{},
 		admissions:  map[string][]event{},
 	}
-	byID := map[string]*transaction{}
+	byID, moves := map[string]*transaction{}, map[string]*transaction{}
 	var all []*transaction
 	revokedAt := forever
 	for _, e := range events { // first, since a sample is written after the stretch that it describes
@@ -183,6 +190,11 @@ func check(events []event, s settings) verdict {
 				key := tx.key(e.Node)
 				c.grants[key] = append(c.grants[key], e)
 			}
+		case e.Tx != "" && s.isShard(e.Node) && e.Kind != applied: // the mover's, of which only the shards' side is seen
+			if moves[e.Tx] == nil {
+				moves[e.Tx] = &transaction{event: event{Tx: e.Tx, At: e.At, Ops: map[string]string{}}}
+			}
+			moves[e.Tx].events, moves[e.Tx].Ops[e.Node] = append(moves[e.Tx].events, e), stepped
 		case e.Tx != "":
 			c.fail(rightPayload, e.Tx, "%s %s a transaction that nobody began", e.Node, e.Kind)
 		case e.Kind == told: // Begin failed
@@ -190,8 +202,16 @@ func check(events []event, s settings) verdict {
 			c.checkAnswer(&transaction{event: event{At: e.Since, Ops: e.Ops}}, e)
 		}
 	}
+	for _, tx := range moves {
+		if c.checkOutcome(tx); slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == stillHeld }) {
+			c.fail(locksFreed, tx.Tx, "a shard still held this step of a move at the end")
+		}
+	}
 	for _, tx := range all {
 		c.checkOutcome(tx)
+	}
+	c.gatherBookings(events, all)
+	for _, tx := range all {
 		for service := range tx.Ops {
 			c.checkPart(tx, service)
 		}
@@ -200,7 +220,7 @@ func check(events []event, s settings) verdict {
 				c.checkAnswer(tx, e)
 			} else if e.Kind == forced {
 				c.checkForce(tx, e)
-			} else if payload, ok := tx.Ops[e.Node]; !ok || (e.Kind == asked || e.Kind == applied) && e.Text != payload {
+			} else if payload, ok := tx.Ops[e.Node]; !ok || (e.Kind == asked && e.Text != unseen || e.Kind == applied) && e.Text != payload {
 				c.fail(rightPayload, tx.Tx, "%s %s %q, but was sent %q", e.Node, e.Kind, e.Text, payload)
 			}
 		}
@@ -214,6 +234,9 @@ func check(events []event, s settings) verdict {
 		}
 	}
 	c.checkAdmissions(all)
+	c.checkWords(all)
+	c.checkPauses(events, all)
+	c.checkShards(events, all)
 	c.checkWork(all)
 	c.checkBookings(events, all)
 	c.checkLibraries(events)
@@ -355,10 +378,12 @@ func (c *checker) checkPart(tx *transaction, service string) {
 		}
 	}
 	unlock(c.end)
-	if tx.Booking == "" {
-		c.checkAwaited(tx, service, entries > 0)
-	} else if !forgot { // so checkBookings wants it in the ledger
-		c.checkAwaited(tx, service, true)
+	if tx.Booking != "" {
+		c.checkAwaited(tx, service, c.fateOf(tx, service))
+	} else if entries == 0 {
+		c.checkAwaited(tx, service, partGone)
+	} else if !forgot || !c.sharded { // a row can have moved away from a shard that then lost its receipt
+		c.checkAwaited(tx, service, partKept)
 	}
 	if entries == 0 && tx.outcome == committed && (forgot || kept) {
 		if forgot {

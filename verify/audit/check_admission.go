@@ -4,7 +4,6 @@ package main
 
 import (
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -12,6 +11,7 @@ import (
 const (
 	lossRefused     = "loss-refused"
 	needsNoOperator = "needs-no-operator"
+	wordIsALine     = "word-is-a-line"
 	foreignParts    = "foreign-parts"
 )
 
@@ -43,7 +43,7 @@ func (c *checker) checkAdmissions(all []*transaction) {
 	for service, events := range c.admissions {
 		for _, e := range events {
 			if e.Kind == turnedAway {
-				c.checkReasonToStop(e, asks[service], all)
+				c.checkReasonToStop(e, asks[service])
 			}
 		}
 	}
@@ -93,10 +93,10 @@ func (c *checker) checkRefused(loss event, lost *transaction, asks []time.Durati
 	}
 }
 
-// checkReasonToStop allows a refusal for a loss that has not yet been accepted and served, or for a lost part that has come to light since.
-func (c *checker) checkReasonToStop(stop event, asks []time.Duration, all []*transaction) {
+// checkReasonToStop allows a refusal for a loss that has not yet been accepted and served.
+func (c *checker) checkReasonToStop(stop event, asks []time.Duration) {
 	c.counts["stores refused"]++
-	var lost, word, found time.Duration // the last of each
+	var lost, word time.Duration // the last of each
 	for _, loss := range c.storeLosses[stop.Node] {
 		if loss.At < stop.At {
 			lost = loss.At
@@ -105,20 +105,12 @@ func (c *checker) checkReasonToStop(stop event, asks []time.Duration, all []*tra
 	for _, e := range c.admissions[stop.Node] {
 		if e.At < stop.At && e.Kind == admitted {
 			word = e.At
-		} else if e.At < stop.At && e.Kind == lostPart {
-			found = e.At
 		}
-	}
-	settledSince := func(tx *transaction) bool { // a service may find that out before it is told to commit
-		_, inLedger := tx.first(applied, stop.Node, "")
-		return strings.Contains(stop.Text, tx.Tx) && tx.outcome == committed && !inLedger && c.forgot(tx, stop.Node) && c.savedAt(tx, stop.At) > word
 	}
 	switch {
 	case lost == 0:
 		c.fail(needsNoOperator, "", "%s had lost nothing, and stopped: %s", stop.Node, stop.Text)
 	case word < lost:
-	case found > word || slices.ContainsFunc(all, settledSince):
-		c.counts["stores refused again for a commit that was settled later"]++
 	case c.nextBoot(stop.Node, word+restartTime) < stop.At && !anyBetween(asks, word, stop.At): // it was killed before it could use the word
 	default:
 		c.fail(needsNoOperator, "", "%s had lost nothing since the operator's word, and stopped: %s", stop.Node, stop.Text)

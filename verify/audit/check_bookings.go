@@ -32,15 +32,24 @@ const lateResults = "results fetched at the retention's end"
 // The function of Run may use the whole lease, so that cannot begin sooner.
 const leaseSlack = 250 * time.Millisecond
 
+func (c *checker) gatherBookings(events []event, all []*transaction) {
+	c.bookings, c.runs = map[string][]*transaction{}, map[string][]string{}
+	for _, e := range events {
+		if e.Kind == booked {
+			c.runs[e.Booking] = append(c.runs[e.Booking], e.Text)
+		}
+	}
+	for _, tx := range all {
+		if tx.Booking != "" && tx.outcome == committed {
+			c.bookings[tx.Booking] = append(c.bookings[tx.Booking], tx)
+		}
+	}
+}
+
 // checkBookings holds what each call of Run, Exec or Await returned to the ledgers, and to the
 // outcomes that checkOutcome has found.
 func (c *checker) checkBookings(events []event, all []*transaction) {
-	commits, applied := map[string][]*transaction{}, map[string][]string{} // a key may commit again after the retention
-	for _, e := range events {
-		if e.Kind == booked {
-			applied[e.Booking] = append(applied[e.Booking], e.Text)
-		}
-	}
+	commits, applied := map[string][]*transaction{}, c.runs // a key may commit again after the retention
 	for _, tx := range all {
 		if tx.Booking == "" || tx.outcome != committed {
 			continue
@@ -69,15 +78,7 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 	for _, e := range events {
 		switch e.Kind {
 		case returned:
-			runs := applied[e.Booking]
-			if len(commits[e.Booking]) > 1 { // the rest are another commit's
-				runs = slices.DeleteFunc(slices.Clone(runs), func(run string) bool { return !slices.Contains(e.Runs, run) })
-			}
-			if c.excusedByLoss(e, commits[e.Booking]) {
-				continue
-			}
-			e.Runs, runs = c.keptRuns(commits[e.Booking], e.Runs), c.keptRuns(commits[e.Booking], runs)
-			c.checkReturn(e, winnerFor(e, commits[e.Booking]), runs)
+			c.checkReturn(e, commits[e.Booking])
 		case halted:
 			c.counts[haltedBy(e.Cause)]++
 			if slices.Contains(applied[e.Booking], e.Text) {
@@ -86,7 +87,8 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 				c.fail(wholeHandler, commits[e.Booking][i].Tx, "it committed, though the handler of %q %s", e.Text, e.Cause)
 			}
 		case read:
-			if c.counts["writes read"]++; e.Count == 0 && !c.anyGivenUp(commits[e.Booking], e.Service) {
+			lost := func(tx *transaction) bool { return c.givenUp(tx, e.Service, forever) }
+			if c.counts["writes read"]++; e.Count == 0 && !slices.ContainsFunc(commits[e.Booking], lost) {
 				c.fail(readYourWrites, "", "%s did not find booking %s in %s's database", e.Node, e.Booking, e.Service)
 			}
 		}
@@ -97,7 +99,7 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 func (c *checker) outlived(earlier, try *transaction) bool {
 	return slices.ContainsFunc(try.services(), func(service string) bool {
 		vote, _ := try.first(voted, service, prepared)
-		return vote.At-earlier.Since > c.retention
+		return vote.At-earlier.Since > c.keysKept
 	})
 }
 
@@ -120,42 +122,76 @@ func sameSet(a, b []string) bool {
 // checkRuns expects the ledgers to have the runs that the steps returned, or without steps one for each service.
 func (c *checker) checkRuns(commits []*transaction, applied []string) {
 	c.counts["bookings committed"]++
-	var runs, callees []string
-	for _, tx := range commits {
-		runs, callees = append(runs, tx.Runs...), append(callees, tx.Callees...)
-	}
-	applied, runs = c.keptRuns(commits, applied), c.keptRuns(commits, runs)
-	callees = slices.DeleteFunc(callees, func(service string) bool { return c.anyGivenUp(commits, service) })
-	tx := commits[0]
+	tx, left := commits[0], slices.Clone(applied)
+	whole := true
 	if tx.Runs != nil {
-		if !sameSet(applied, runs) {
-			c.fail(sawWhatCommits, tx.Tx, "its steps returned %q, but %q were applied", runs, applied)
+		for _, commit := range commits {
+			for _, run := range commit.Runs {
+				i, service := slices.Index(left, run), parseRun(run).service
+				if lost := c.givenUpAt(commit, service) != forever && c.fateOf(commit, service) == partGone; lost != (i < 0) {
+					whole = false
+				} else if !lost {
+					left = slices.Delete(left, i, i+1)
+				}
+			}
+		}
+		if !whole || len(left) > 0 {
+			c.fail(sawWhatCommits, tx.Tx, "its steps returned %q, but %q were applied", tx.Runs, applied)
 		}
 		return
 	}
-	var services []string
-	for _, text := range applied {
-		services = append(services, parseRun(text).service)
+	for _, callee := range tx.Callees {
+		before, least := len(left), 0
+		left = slices.DeleteFunc(left, func(run string) bool { return unsharded(parseRun(run).service) == callee })
+		for _, commit := range commits {
+			if !slices.ContainsFunc(commit.services(), func(service string) bool {
+				return unsharded(service) == callee && c.givenUpAt(commit, service) != forever
+			}) {
+				least++
+			}
+		}
+		whole = whole && least <= before-len(left) && before-len(left) <= len(commits)
 	}
-	if !sameSet(services, callees) {
-		c.fail(sawWhatCommits, tx.Tx, "it has work for %q, but %q were applied", callees, applied)
+	if !whole || len(left) > 0 {
+		c.fail(sawWhatCommits, tx.Tx, "it has work for %q, but %q were applied", tx.Callees, applied)
 	}
 }
 
-func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
+// gaveItsRuns reports whether a call was given just the results of the commit that it names.
+func (c *checker) gaveItsRuns(e event, winner *transaction) bool {
+	applied := c.runs[e.Booking]
+	if len(c.bookings[e.Booking]) == 1 && !c.anyPartGivenUp(winner, forever) {
+		return sameSet(e.Runs, applied)
+	} else if winner.Runs != nil {
+		return sameSet(e.Runs, winner.Runs)
+	}
+	var services []string
+	for _, run := range e.Runs {
+		service := parseRun(run).service
+		if !slices.Contains(applied, run) && !c.givenUp(winner, service, forever) {
+			return false
+		}
+		services = append(services, unsharded(service))
+	}
+	return sameSet(services, winner.Callees)
+}
+
+func (c *checker) checkReturn(e event, commits []*transaction) {
+	winner, applied := winnerFor(e, commits), c.runs[e.Booking]
+	resultLost := e.Result == unapplied && c.anyPartGivenUp(winner, e.At)
 	if e.Node == snoop && winner != nil {
 		c.checkSnoop(e, winner, applied)
 		return
 	}
 	c.counts["returned "+e.Result]++
-	if winner != nil && e.At-winner.Since < c.retention {
+	if winner != nil && e.At-winner.Since < c.keysKept && !resultLost {
 		if e.Cause == expired || e.Result == expired {
 			c.fail(resultKept, winner.Tx, "%s was told that it had expired when it was %v old", e.Node, e.At-winner.Since)
-		} else if e.Result == committed && e.Since-winner.Since > c.retention-lastMoments {
+		} else if e.Result == committed && e.Since-winner.Since > c.keysKept-lastMoments {
 			c.counts[lateResults]++
 		}
 	}
-	if winner != nil && e.Result == expired && e.At-winner.Since >= c.retention {
+	if winner != nil && e.Result == expired && e.At-winner.Since >= c.keysKept {
 		return
 	}
 	switch e.Result {
@@ -170,24 +206,29 @@ func (c *checker) checkReturn(e event, winner *transaction, applied []string) {
 			c.fail(oneCommit, e.Tx, "%s was given this id for booking %s, which did not commit under it", e.Node, e.Booking)
 		case e.Repeated == (winner.Call == e.Call):
 			c.fail(oneCommit, e.Tx, "%s was told that Repeated is %v", e.Node, e.Repeated)
-		case e.Result == committed && !sameSet(e.Runs, applied):
+		case e.Result == committed && !c.gaveItsRuns(e, winner):
 			c.fail(sawWhatCommits, e.Tx, "%s was given %q, but %q were applied", e.Node, e.Runs, applied)
 		case e.Readable:
 			for service := range winner.Ops {
-				if _, sql := databases[c.stores[service]]; !sql { // the client reads those
+				if c.givenUpAt(winner, service) < e.Since && c.fateOf(winner, service) == partGone {
+					c.fail(readYourWrites, e.Tx, "%s was told that it could read a part which %s had lost", e.Node, service)
+				} else if _, sql := databases[c.stores[service]]; !sql && !(c.sharded && slices.Contains(shards, service)) { // the client reads the first, and no sync of the second is seen
 					c.checkApplied(winner, service, e.At)
 				}
 			}
 		}
 	case aborted, refused:
-		if winner != nil && (winner.At < e.Since || winner.Call == e.Call) {
-			c.fail(errorIsFinal, winner.Tx, "it committed, but %s's try of booking %s returned %s (%s %s)", e.Node, e.Booking, e.Result, e.Cause, e.Text)
+		for _, tx := range commits {
+			if tx.Call == e.Call || tx.At < e.Since && !c.keyGivenUpBy(tx, e.At) {
+				c.fail(errorIsFinal, tx.Tx, "it committed, but %s's try of booking %s returned %s (%s %s)", e.Node, e.Booking, e.Result, e.Cause, e.Text)
+				break
+			}
 		}
 	case unknown:
 	default:
 		c.fail(honestAnswer, "", "%s got %q for booking %s: %s", e.Node, e.Result, e.Booking, e.Text)
 	}
-	if e.Node == inspector && (e.Result == unknown || e.Result == unapplied) {
+	if e.Node == inspector && (e.Result == unknown || e.Result == unapplied) && !resultLost {
 		c.fail(resultKept, "", "booking %s returned %s with everything mended: %s", e.Booking, e.Result, e.Text)
 	}
 }

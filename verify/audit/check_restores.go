@@ -71,15 +71,15 @@ func (c *checker) outlivedOutcome(tx *transaction, service string) bool {
 }
 
 // checkAwaited holds a late Await to the service's ledger. It may confirm only what is there, and must for the retention.
-func (c *checker) checkAwaited(tx *transaction, service string, inLedger bool) {
+func (c *checker) checkAwaited(tx *transaction, service string, f fate) {
 	e, ok := tx.first(awaited, service, "")
 	if !ok {
 		return
 	}
 	switch c.counts["awaited "+e.Result]++; {
-	case e.Result == confirmed && !inLedger:
+	case e.Result == confirmed && f == partGone:
 		c.fail(readYourWrites, tx.Tx, "Await confirmed a part that %s's store does not have", service)
-	case e.Result == unapplied && inLedger && e.At-tx.Since < c.retention:
+	case e.Result == unapplied && f == partKept && e.At-tx.Since < c.retention:
 		c.fail(resultKept, tx.Tx, "%s has applied its part, but Await said: %s", service, e.Text)
 	}
 }
@@ -98,8 +98,55 @@ func (c *checker) givenUpAt(tx *transaction, service string) time.Duration {
 	return forever
 }
 
-func (c *checker) anyGivenUp(commits []*transaction, service string) bool {
-	return slices.ContainsFunc(commits, func(tx *transaction) bool { return c.givenUpAt(tx, service) != forever })
+// A fate is what the ledgers show of a committed booking's part.
+type fate int
+
+const (
+	partKept fate = iota // or it must have been
+	partGone
+	partUnclear // it may have been lost, and made no entry that is sure to be its own
+)
+
+func runsAt(service string, runs []string) []string {
+	return slices.DeleteFunc(slices.Clone(runs), func(run string) bool { return parseRun(run).service != service })
+}
+
+func (c *checker) fateOf(tx *transaction, service string) fate {
+	if !c.forgot(tx, service) {
+		return partKept
+	}
+	inLedger, own := runsAt(service, c.runs[tx.Booking]), runsAt(service, tx.Runs)
+	sure, all := 0, 0 // without steps only the number of entries tells
+	for _, commit := range c.bookings[tx.Booking] {
+		if all++; !c.forgot(commit, service) && commit.Ops[service] != "" {
+			sure++
+		}
+	}
+	switch {
+	case !slices.Contains(tx.Callees, unsharded(service)), tx.Runs != nil && len(own) == 0, c.sharded && tx.Runs == nil: // it may have only the key
+		return partUnclear
+	case tx.Runs != nil && !slices.Contains(inLedger, own[0]), tx.Runs == nil && len(inLedger) == sure:
+		return partGone
+	case !c.sharded && (tx.Runs != nil || len(inLedger) == all):
+		return partKept
+	}
+	return partUnclear
+}
+
+// givenUp reports whether an operator had accepted a part's loss by some time, and the ledger does not show that it was kept.
+func (c *checker) givenUp(tx *transaction, service string, by time.Duration) bool {
+	return c.givenUpAt(tx, service) < by && c.fateOf(tx, service) != partKept
+}
+
+func (c *checker) anyPartGivenUp(tx *transaction, by time.Duration) bool {
+	return tx != nil && slices.ContainsFunc(tx.services(), func(service string) bool { return c.givenUp(tx, service, by) })
+}
+
+// keyGivenUpBy is givenUp for the part that claimed a commit's key. Any of its service's shards may have.
+func (c *checker) keyGivenUpBy(commit *transaction, by time.Duration) bool {
+	return slices.ContainsFunc(commit.services(), func(service string) bool {
+		return c.givenUp(commit, service, by) && unsharded(service) == c.booking(commit.Booking).keyAt
+	})
 }
 
 // keyGivenUp reports whether the store that kept a commit's key had lost it, and had the operator's word, before it voted for another try.
@@ -107,27 +154,19 @@ func (c *checker) keyGivenUp(commit, try *transaction) bool {
 	if len(c.storeLosses) == 0 {
 		return false
 	}
-	keeper := c.booking(commit.Booking).keyAt
-	vote, _ := try.first(voted, keeper, prepared)
-	return c.givenUpAt(commit, keeper) < vote.At
+	vote, _ := try.first(voted, c.booking(commit.Booking).keyAt, prepared)
+	return c.keyGivenUpBy(commit, vote.At)
 }
 
-// keptRuns leaves out the runs of a booking whose parts have been given up.
-func (c *checker) keptRuns(commits []*transaction, runs []string) []string {
-	return slices.DeleteFunc(slices.Clone(runs), func(run string) bool {
-		return len(c.storeLosses) > 0 && c.anyGivenUp(commits, parseRun(run).service)
-	})
-}
-
-// excusedByLoss reports a call that returned after its key had been given up, or that could not get the result of a part which had been.
-func (c *checker) excusedByLoss(e event, commits []*transaction) bool {
-	for _, tx := range commits {
-		for service := range tx.Ops {
-			if c.givenUpAt(tx, service) < e.At && (service == c.booking(e.Booking).keyAt || e.Result == unapplied && e.Tx == tx.Tx) {
-				c.counts["calls for a booking that had been given up"]++
-				return true
+// checkWords lets a store that has had an operator's word prepare no transaction whose id is from before that.
+func (c *checker) checkWords(all []*transaction) {
+	for service, events := range c.admissions {
+		for _, word := range events {
+			for _, tx := range all {
+				if word.Kind == admitted && tx.At < word.At && slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == locked && e.Node == service && e.At > word.At }) {
+					c.fail(wordIsALine, tx.Tx, "%s prepared it after the operator's word, though its id is from %v before", service, word.At-tx.At)
+				}
 			}
 		}
 	}
-	return false
 }

@@ -29,7 +29,7 @@ func TestAStoreThatGoesBackExcusesOnlyItsOwnPart(t *testing.T) {
 		{"it goes back under a running service", commit + more + "12 s store-lost since=10.35; 13.9 s asked tx=t2; 14.2 s turned-away", ""},
 		{"which goes on too long", commit + more + "12 s store-lost since=10.35; 14.1 s asked tx=t2; 14.2 s turned-away", lossRefused},
 		{"it is refused again", forgot + "13 s turned-away", needsNoOperator},
-		{"for a lost part", forgot + "12.9 s lost-part; 13 s turned-away", ""},
+		{"even for a lost part", forgot + "12.9 s lost-part; 13 s turned-away", needsNoOperator},
 		{"or after a restart", forgot + more + "13 s asked tx=t2; 14 s booted; 15 s turned-away", needsNoOperator},
 		{"a store that has lost nothing is refused", commit + "12 s booted; 13 s turned-away; 90 s applied", needsNoOperator},
 		{"and says so", forgot + "13 s lost-part", ""},

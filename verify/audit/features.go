@@ -53,6 +53,7 @@ func far(s settings) settings {
 }
 
 func withLateKeys(s settings) settings {
+	s.KeyRetention = 15 * time.Second
 	s.Retention, s.Habits.LateKeys, s.MustSee = 15*time.Second, true, []string{"keys repeated", lateResults}
 	return s
 }

@@ -30,6 +30,8 @@ type habits struct {
 	LateKeys bool
 	// RetriedKeys has each key tried three times more, in the two seconds after its commit.
 	RetriedKeys bool
+	// Alone gives each booking a key, and work at only the service that keeps it, so that no other lock stands in the way of a second commit.
+	Alone bool
 	// Hot gives every order the same key.
 	Hot bool
 	// Slow has the first service take slowness over every Prepare.

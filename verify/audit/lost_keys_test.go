@@ -36,10 +36,10 @@ func TestALostKeyMayCommitAgainOnlyAfterTheOperatorsWord(t *testing.T) {
 	}
 }
 
-func TestASecondStopMustNameALostCommitThatWasSettledLater(t *testing.T) {
+func TestNoLostCommitAllowsASecondStop(t *testing.T) {
 	const lost = "0 a0 joined; 10 c begun; 10.1 s asked; 10.2 s voted prepared; 11 s store-lost since=9; 12 s turned-away; 12 s admitted;"
 	for rest, want := range map[string]string{
-		"13 c told committed; 14 s turned-away text=t1":   "",
+		"13 c told committed; 14 s turned-away text=t1":   needsNoOperator,
 		"13 c told committed; 14 s turned-away text=t2":   needsNoOperator,
 		"13 c told aborted; 14 s turned-away text=t1":     needsNoOperator,
 		"11.5 c told committed; 14 s turned-away text=t1": needsNoOperator,

@@ -71,6 +71,9 @@ func playRole() error {
 	if service, ok := strings.CutSuffix(name, straySuffix); ok {
 		return serveAstray(ctx, s, service, newRecorder(".", name))
 	}
+	if s.isShard(name) {
+		return serveShard(ctx, s, newRecorder(".", name))
+	}
 	if service, ok := s.serviceOf(name); ok {
 		return serve(ctx, s, name, newRecorder(".", service))
 	}

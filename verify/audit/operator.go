@@ -45,7 +45,8 @@ type view struct {
 	MissingLists int `json:"missing_lists"`
 	OpenEpochs   int `json:"open_epochs"`
 	Disk         string
-	Direct       int `json:"accepted_directly"`
+	Direct       int            `json:"accepted_directly"`
+	OverTCP      map[string]int `json:"over_tcp"`
 	Services     []struct{ Connected bool }
 }
 

@@ -26,8 +26,9 @@ type weather struct {
 // A proxy stands at each acceptor's advertised address. Everyone dials acceptors and nothing
 // else, so every packet of the cluster passes through it.
 type proxy struct {
+	streams
 	weather weather
-	owner   func(port uint16) *process // who has this UDP port; nil if nobody of ours
+	owner   func(sockets map[string]bool) *process // who has one of these; nil if nobody of ours
 	packets atomic.Int64
 	finding atomic.Int64 // nanoseconds in calls of owner, during which that port's packets wait
 
@@ -43,7 +44,7 @@ func (p *proxy) carry(from, to string, packet []byte, conn *net.UDPConn, addr ne
 	p.packets.Add(1)
 	var delays []time.Duration
 	p.mu.Lock()
-	if p.cuts.reaches(from, to) && p.random.Float64() >= p.weather.Loss {
+	if !p.dropsUDP.Load() && p.cuts.reaches(from, to) && p.random.Float64() >= p.weather.Loss {
 		delays = append(delays, p.weather.Delay+time.Duration(p.random.Float64()*float64(p.weather.Jitter)))
 		if p.random.Float64() < p.weather.Repeat {
 			// Some copies come seconds late, and so outlive a cut or a process.
@@ -96,7 +97,7 @@ func (p *proxy) front(name string, public, private netip.AddrPort) {
 	// The search can take long, so it holds up no packets but those of its own port.
 	find := func(f *flow, from netip.AddrPort) {
 		since := time.Now()
-		owner := p.owner(from.Port())
+		owner := p.owner(socketsOn(from.Port()))
 		p.finding.Add(int64(time.Since(since)))
 		mu.Lock()
 		defer mu.Unlock()
@@ -138,17 +139,20 @@ func (p *proxy) front(name string, public, private netip.AddrPort) {
 			if err != nil {
 				return
 			}
-			go splice(in, private)
+			go p.splice(name, in, private)
 		}
 	}()
 }
 
-func splice(in net.Conn, to netip.AddrPort) {
+func (p *proxy) splice(name string, in net.Conn, to netip.AddrPort) {
 	defer in.Close()
-	// Only the admin API, which is TLS, may pass. Packets over TCP would get round the cuts.
+	// Only the admin API, which is TLS, passes untouched.
 	const tlsHandshake = 22
 	from := bufio.NewReader(in)
 	if first, err := from.Peek(1); err != nil || first[0] != tlsHandshake {
+		if err == nil && p.passesTCP {
+			p.stream(name, in, from, to)
+		}
 		return
 	}
 	out, err := net.Dial("tcp", to.String())

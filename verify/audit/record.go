@@ -88,6 +88,15 @@ const (
 	added     kind = "added"     // the run Text is about to add its event
 	published kind = "published" // the broker has that event, with the key Work and the id Call
 
+	// About pauses, shards and TCP.
+	stoodStill kind = "stood-still"  // the command of the pause Work of Callees ran from Since; it is confirmed if it held, and refused if it should have
+	copied     kind = "copied"       // in the pause Work, Node's ledger had the transactions and bookings Runs, and it held the parts Callees
+	workDue    kind = "work-due"     // something must have committed since Since, with Service if that is set
+	stillOnTCP kind = "still-on-tcp" // Count sessions had not gone back to UDP
+	wasSplit   kind = "was-split"    // the service became its first shard
+	repaired   kind = "repaired"     // shard repair ran from Since, for Node
+	rowFound   kind = "row-found"    // the shard Node has the customer Work's count Left, or charge number Count, which Peer made
+
 	// From the stores, after the run.
 	applied   kind = "applied" // one entry of a ledger, with the payload Text
 	stillHeld kind = "still-held"

@@ -37,6 +37,10 @@ type settings struct {
 	Habits    habits
 	MustSee   []string // counts without which the run tested nothing
 
+	KeyRetention time.Duration // of keys and results, if that is longer than Retention
+	TCP          bool          // the proxy passes packets over TCP, and at first no UDP
+	Sharded      bool          // billing is to be split
+
 	Replicas bool // each service on a database runs as two processes
 	Linked   bool // each replica reaches its database through a link of its own
 	Standbys bool // each database has a synchronous standby
@@ -117,6 +121,8 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		standbys:    map[string]standby{},
 	}
 	r.proxy = &proxy{weather: s.Weather, owner: r.owner, random: rand.New(rand.NewPCG(s.Seed, 1)), cuts: faults{}}
+	r.proxy.passesTCP = s.TCP
+	r.proxy.dropsUDP.Store(s.TCP)
 	ctx, cancel := context.WithCancel(context.Background())
 	var watcher sync.WaitGroup
 	watcher.Go(func() { r.watchForStalls(ctx) })
@@ -142,7 +148,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 			} else if r.watchedFromOutside(service) {
 				st, err := stores[r.Stores[service]](r.dir, service) // before the load, which may take every connection
 				must(err)
-				watcher.Go(func() { r.watchHeld(ctx, service, st) })
+				watcher.Go(func() { watchHeld(ctx, r.record, service, st) })
 			}
 		}
 		r.start(r.clients...)
@@ -199,6 +205,9 @@ func (r *rig) windDown() {
 	r.wait(goodSpell)
 	if r.Weather.Delay > 0 {
 		r.countDirect()
+	}
+	if r.TCP {
+		r.countTCP()
 	}
 	if r.Habits.Impatient {
 		time.Sleep(hangTime) // or a mute handler would take its lock after its agent had been stopped
@@ -336,8 +345,7 @@ func (r *rig) running() []*process {
 	return slices.DeleteFunc(slices.Collect(maps.Values(r.processes)), (*process).exited)
 }
 
-func (r *rig) owner(port uint16) *process {
-	sockets := socketsOn(port)
+func (r *rig) owner(sockets map[string]bool) *process {
 	if len(sockets) == 0 {
 		return nil // the sender has died
 	}

@@ -28,7 +28,7 @@ var (
 var throughAgents = settings{Rate: 200, Agents: []string{"billing", "vessel", "client-1"}, MustSee: []string{"cause given by the agent"}}
 
 // scenarios has the longest first, roughly.
-var scenarios = slices.Concat(libraryScenarios, loadScenarios, evenScenarios, mysqlScenarios, strainScenarios, hardScenarios, upgradeScenarios, featureScenarios, restoreScenarios, sqlScenarios, operatorScenarios, mixedScenarios, []scenario{
+var scenarios = slices.Concat(keyScenarios, shardScenarios, pauseScenarios, tcpScenarios, libraryScenarios, loadScenarios, evenScenarios, mysqlScenarios, strainScenarios, hardScenarios, upgradeScenarios, featureScenarios, restoreScenarios, sqlScenarios, operatorScenarios, mixedScenarios, []scenario{
 	{"groups", settings{}, growAndShrink},
 	{"groups-cancel", settings{}, mistypedGroup},
 	{"force", settings{MustSee: []string{"forced committed", "forced aborted", "forced refused"}}, lostMajority},

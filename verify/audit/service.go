@@ -32,6 +32,7 @@ const (
 	book    = "book"   // agree, and return a result
 	take    = "take"   // agree, but in the reservation store only if a slot is left
 
+	keyless      = "keyless"       // agree, but the caller gives no By
 	commitItself = "commit-itself" // agree, but in SQL only after a COMMIT whose error is ignored
 
 	// These agree if they are asked again, so that only a saved abort keeps them from committing.
@@ -205,6 +206,31 @@ func (w *watched) Sync(ctx context.Context) error {
 
 func serviceProfile(service string) string { return "cluster/services/" + service + ".toml" }
 
+// serviceOptions have a service record its votes, and the outcomes that it learns.
+func (s settings) serviceOptions(record *recorder) []keelwright.Option {
+	options := []keelwright.Option{keelwright.WithTrace(keelwright.Trace{
+		Vote: func(part keelwright.Part, yes bool) {
+			if !yes && s.replicated(record.node) {
+				return // such a no is not final, since the other replica may hold the part
+			}
+			if yes && s.isShard(record.node) {
+				record.add(event{Kind: asked, Tx: part.Tx.String(), Text: unseen})
+			}
+			record.add(event{Kind: voted, Tx: part.Tx.String(), Result: map[bool]string{true: prepared, false: aborted}[yes]})
+		},
+		Learn: func(part keelwright.Part, outcome keelwright.Outcome) {
+			record.add(event{Kind: learned, Tx: part.Tx.String(), Result: outcomes[outcome]})
+		},
+	})}
+	if s.KeyRetention != 0 {
+		options = append(options, keelwright.WithKeyRetention(s.KeyRetention))
+	}
+	return options
+}
+
+// unseen stands for the payload with which a shard was asked. Its ledger shows the real one.
+const unseen = "unseen"
+
 // serve is a participant's process.
 func serve(ctx context.Context, s settings, process string, record *recorder) error {
 	service := record.node
@@ -239,17 +265,7 @@ func serve(ctx context.Context, s settings, process string, record *recorder) er
 	if slices.Contains(s.Agents, service) {
 		return errors.Join(serveHTTP(ctx, service, w), st.Close())
 	}
-	running, err := keelwright.Start(ctx, serviceProfile(service), w.whole(s.joins(service)), keelwright.WithTrace(keelwright.Trace{
-		Vote: func(part keelwright.Part, yes bool) {
-			if !yes && s.replicated(service) {
-				return // such a no is not final, since the other replica may hold the part
-			}
-			record.add(event{Kind: voted, Tx: part.Tx.String(), Result: map[bool]string{true: prepared, false: aborted}[yes]})
-		},
-		Learn: func(part keelwright.Part, outcome keelwright.Outcome) {
-			record.add(event{Kind: learned, Tx: part.Tx.String(), Result: outcomes[outcome]})
-		},
-	}))
+	running, err := keelwright.Start(ctx, serviceProfile(service), w.whole(s.joins(service)), s.serviceOptions(record)...)
 	if err == nil && s.joins(service) {
 		err = serveJoined(ctx, s.Habits, w, running, st)
 	}

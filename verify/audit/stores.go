@@ -74,27 +74,37 @@ func (r *rig) readStore(service string) error {
 	if r.usesLibraries() {
 		return r.readRuns(service)
 	}
+	if r.isShard(service) {
+		return r.readShard(service)
+	}
 	st, err := stores[r.Stores[service]](r.dir, service)
 	if err != nil {
 		return err
 	}
-	held, err := st.Held(context.Background())
-	for _, part := range held {
-		r.record.add(event{Kind: stillHeld, Node: service, Tx: part.Tx.String()})
-	}
+	err = r.noteHeld(service, st)
 	if st, ok := st.(reserveStore); ok {
 		err = errors.Join(err, r.takeStock(service, st.source))
 	}
 	if st, ok := st.(sqlStore); ok && r.Habits.Seats {
 		err = errors.Join(err, r.countSeats(service, st))
 	}
-	return errors.Join(err, st.entries(func(tx keelwright.ID, payload string) {
-		if o := parseOrder(payload); o.then == book {
-			r.record.add(event{Kind: booked, Node: service, Booking: o.work, Text: payload})
-		} else {
-			r.record.add(event{Kind: applied, Node: service, Tx: tx.String(), Text: payload})
-		}
-	}), st.Close())
+	return errors.Join(err, st.entries(func(tx keelwright.ID, payload string) { r.noteEntry(service, tx.String(), payload) }), st.Close())
+}
+
+func (r *rig) noteHeld(service string, st keelwright.Store) error {
+	held, err := st.Held(context.Background())
+	for _, part := range held {
+		r.record.add(event{Kind: stillHeld, Node: service, Tx: part.Tx.String()})
+	}
+	return err
+}
+
+func (r *rig) noteEntry(service, tx, payload string) {
+	if o := parseOrder(payload); o.then == book {
+		r.record.add(event{Kind: booked, Node: service, Booking: o.work, Text: payload})
+	} else {
+		r.record.add(event{Kind: applied, Node: service, Tx: tx, Text: payload})
+	}
 }
 
 // watchedFromOutside reports whether a service cannot record its own locks: one replica may take a lock
@@ -104,7 +114,7 @@ func (s settings) watchedFromOutside(service string) bool {
 }
 
 // watchHeld records such a service's locks. Each is dated from the first look that found it to the last.
-func (r *rig) watchHeld(ctx context.Context, service string, st store) {
+func watchHeld(ctx context.Context, record *recorder, service string, st shardStore) {
 	defer st.Close()
 	var before map[keelwright.Part]time.Duration // when each was last known to be held
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
@@ -116,13 +126,13 @@ func (r *rig) watchHeld(ctx context.Context, service string, st store) {
 		held := map[keelwright.Part]time.Duration{}
 		for _, part := range parts {
 			if held[part] = since; before[part] == 0 {
-				r.record.add(event{Kind: restored, Node: service, Tx: part.Tx.String()})
+				record.add(event{Kind: restored, Node: service, Tx: part.Tx.String()})
 				held[part] = now()
 			}
 		}
 		for part, at := range before {
 			if held[part] == 0 {
-				r.record.add(event{Kind: released, Node: service, Tx: part.Tx.String(), At: at})
+				record.add(event{Kind: released, Node: service, Tx: part.Tx.String(), At: at})
 			}
 		}
 		before = held

@@ -58,6 +58,9 @@ func (c *checker) checkWait(tx *transaction, e event) {
 			from = before.Since
 		}
 	}
+	if e.Kind == told {
+		from = c.afterPauses(tx, from, e)
+	}
 	if e.Since-from > time.Second {
 		c.counts["asked again and again"]++
 	}
@@ -217,6 +220,9 @@ func (c *checker) refusedForAStall(tx *transaction, e event) bool {
 		slices.ContainsFunc(c.upsets, func(t time.Duration) bool { return from < t && t < e.At }) {
 		return false
 	}
+	if c.awaitsWord(e.Service, e.Since, e.At) {
+		return false
+	}
 	first, last := forever, time.Duration(0)
 	for _, o := range c.outages {
 		if o.mayStart < e.At && o.mayEnd > from {
@@ -224,6 +230,16 @@ func (c *checker) refusedForAStall(tx *transaction, e event) bool {
 		}
 	}
 	return last == 0 || last-first < longestStall
+}
+
+// awaitsWord reports whether a service's store had gone back, and was about to be refused for that, at some time in a stretch.
+// It may take no work from the loss on, although its process has noticeTime in which to end.
+func (c *checker) awaitsWord(service string, from, to time.Duration) bool {
+	return slices.ContainsFunc(c.storeLosses[service], func(loss event) bool {
+		return loss.At < to && slices.ContainsFunc(c.admissions[service], func(e event) bool {
+			return e.Kind == turnedAway && max(from, loss.At) < e.At && e.At < loss.At+noticeTime
+		})
+	})
 }
 
 // refusedHastily reports a refusal that blames an outage which had not yet lasted a second, in a call that would have waited.

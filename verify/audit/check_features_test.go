@@ -1,0 +1,87 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func breaks(events []event, s settings, rule string) bool {
+	return slices.ContainsFunc(check(events, s).violations, func(v violation) bool { return v.promise == rule })
+}
+
+func TestAPauseThatHeldHasAllOfACommitOrNone(t *testing.T) {
+	const pause = "0 a0 joined; 10 c begun; 30 c told committed; 21 s copied; 21 rig stood-still since=20 "
+	for _, c := range []struct {
+		record         string
+		inCopy, broken bool
+	}{
+		{pause + "confirmed; 11 s voted prepared; 12 s learned committed", true, false},
+		{pause + "confirmed; 11 s voted prepared; 12 s learned committed", false, true},
+		{pause + "confirmed; 11 s voted prepared; 20.5 s learned committed", true, true},
+		{pause + "confirmed; 20.5 s voted prepared; 22 s learned committed", false, true},
+		{pause + "confirmed; 21.5 s voted prepared; 22 s learned committed", false, false},
+		{pause + "; 20.5 s voted prepared; 22 s learned committed", false, false},
+	} {
+		events := parse(t, c.record)
+		for i := range events {
+			if events[i].Callees = []string{"s"}; c.inCopy {
+				events[i].Runs = []string{"t1"}
+			}
+		}
+		if breaks(events, settings{}, booksBalance) != c.broken {
+			t.Errorf("%+v was misjudged", c)
+		}
+	}
+}
+
+func TestACustomersChargesAreNumberedWithoutAGapInOneShard(t *testing.T) {
+	for _, c := range []struct {
+		numbers []int
+		countAt string
+		broken  bool
+	}{{[]int{2, 1}, "s", false}, {[]int{2, 1}, "z", true}, {[]int{2}, "s", true}, {[]int{2, 2}, "s", true}, {[]int{1, 3}, "s", true}} {
+		events := []event{{Kind: rowFound, Node: c.countAt, Left: 2}}
+		for _, n := range c.numbers {
+			events = append(events, event{Kind: rowFound, Node: "s", Count: n})
+		}
+		if breaks(events, settings{}, oneOwner) != c.broken {
+			t.Errorf("%+v was misjudged", c)
+		}
+	}
+}
+
+func TestAWordExcusesOnlyThePartThatWasLost(t *testing.T) {
+	s := settings{Retention: time.Minute, Stores: map[string]string{"s": "embedded", "z": "embedded"}}
+	name := "b"
+	for s.booking(name).keyAt != "s" {
+		name += "b"
+	}
+	const (
+		lost  = "0 a0 joined; 10 c begun; 10.1 s asked; 10.2 s voted prepared; 10.3 c told committed; 11 s store-lost since=9; 13 s admitted;"
+		again = lost + "14 d begun tx=t2; 14 s asked tx=t2; 14.1 s voted prepared tx=t2; 14.2 d told committed tx=t2;"
+		kept  = again + "90 s booked text=t2;"
+	)
+	for record, want := range map[string]string{
+		lost + "20 s awaited unapplied":       "",
+		lost + "20 s awaited confirmed":       readYourWrites,
+		lost + "20 e returned aborted":        "",
+		lost + "15 s locked; 16 s released":   wordIsALine,
+		kept + "20 s awaited confirmed tx=t2": "",
+		kept + "20 e returned aborted":        errorIsFinal,
+		again:                                 sawWhatCommits,
+	} {
+		events := parse(t, record)
+		for i, e := range events {
+			if e.Work, e.Booking, e.Call, e.Callees = e.Tx, name, e.Node, []string{"s"}; e.Kind == begun {
+				e.Runs = []string{"k book b s " + e.Tx}
+			} else if e.Kind == booked {
+				e.Text = "k book b s " + e.Text
+			}
+			events[i] = e
+		}
+		expectViolations(t, events, s, want)
+	}
+}
