@@ -87,6 +87,9 @@ func (r *rig) startDatabase(service string, d database) {
 	if semiSynchronous { // whose standby finds rows by their keys
 		statements = append(statements, "ALTER TABLE ledger ADD n bigint INVISIBLE AUTO_INCREMENT PRIMARY KEY")
 	}
+	if r.isShard(service) {
+		statements = append(statements, forShards[d.driver]...)
+	}
 	if r.Habits.Seats {
 		statements = append(statements, forSeats...)
 	}

@@ -34,7 +34,7 @@ func keysOutlastOutcomes(r *rig) {
 }
 
 func aloneOn(kind string) settings {
-	return settings{Rate: 200, Habits: habits{Bookings: true, Alone: true}, Stores: map[string]string{"billing": kind, "yard": "embedded"}, MustSee: []string{"keys repeated"}}
+	return settings{Rate: 400, Habits: habits{Bookings: true, Alone: true}, Stores: map[string]string{"billing": kind, "yard": "embedded"}, MustSee: []string{"keys repeated"}}
 }
 
 // keyLostUnseen leaves a service and the clients with one acceptor, which is then cut off with whatever votes it has.
@@ -43,14 +43,15 @@ func keyLostUnseen(r *rig) {
 	const service = "billing"
 	for _, lone := range r.shuffled(r.acceptors) {
 		side := append([]string{lone}, r.clients...)
+		backUp := func() func() { return r.backUp(service, oldCopy) }
+		if r.Stores[service] == "postgres" {
+			backUp = r.laggard(service)
+		}
 		r.kill(stranger)
 		must(os.Truncate(filepath.Join(r.dir, outbox), 0))
-		r.pause(r.clients...)
-		r.sleep(4, 4) // so that the copy lacks nothing that the others know of
 		r.split(append([]string{service}, side...), slices.DeleteFunc(slices.Clone(r.acceptors), func(a string) bool { return a == lone }))
-		restore := r.backUp(service, oldCopy)
-		r.resume(r.clients...)
-		r.sleep(0.6, 0.8)
+		restore := backUp() // which lacks nothing that the others know of
+		r.sleep(0.3, 0.4)
 		r.pause(side...)
 		r.kill(service)
 		restore()
@@ -64,6 +65,24 @@ func keyLostUnseen(r *rig) {
 		r.sleep(2, 3)
 		r.start(service)
 		r.sleep(6, 7)
+	}
+}
+
+// laggard starts a standby, and returns a function that is like backUp but takes no time, since it only stops that standby.
+func (r *rig) laggard(service string) (backUp func() (restore func())) {
+	s := r.copyServer(service, "-R")
+	r.startCopy(s)
+	return func() func() {
+		loss := event{Kind: storeLost, Node: service, Text: "lagging", Since: now()}
+		r.awaitStandby(home(r.dir, service), s)
+		r.crash(s.name)
+		return func() {
+			r.crash(service + "-server")
+			r.startCopy(s)
+			r.promote(s)
+			r.pointAt(service, s)
+			r.record.add(loss)
+		}
 	}
 }
 

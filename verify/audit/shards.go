@@ -108,7 +108,7 @@ func movesAmidFaults(r *rig) {
 	for _, name := range shards[1:] {
 		r.startMover("add", name)
 		hurts := []func(){
-			func() { r.kill(mover) },
+			func() { r.kill(mover); r.sleep(7, 8) }, // for longer than a caller waits for a slot
 			func() { r.kill(shards[0]) },
 			func() { r.kill(name, mover) },
 			func() { r.isolate(name) },
