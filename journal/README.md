@@ -101,6 +101,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [runs-at-126a4212](runs-at-126a4212.md): Every run behind the current results, beside `28b0bb78`, and what got worse.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
 - [several-cores](several-cores.md): An acceptor uses several cores.
+- [thousands-of-processes](thousands-of-processes.md): Dialers are told when to come back, and the work for each process is spread over its second.
+- [an-acceptors-cost](an-acceptors-cost.md): One thread polls and syncs at a light load, and the state machine touches less memory.
 - [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.
 - [splitting-the-coordinator](splitting-the-coordinator.md): The coordinator is seven parts, each with one job.
 - [speed-of-steps](speed-of-steps.md): Where a step's time goes.

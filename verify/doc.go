@@ -3,6 +3,7 @@
 //
 //   - model explores every state of small clusters.
 //   - sim runs the real core on seeded time, networks and disks.
+//   - fleet does so with thousands of endpoints, to count what they cost. virtual has what the two share.
 //   - lab runs real processes under load and faults, and checks what they recorded.
 //   - baselines is two-phase commit, for the lab to measure Keelwright against.
 //   - versus measures each SQL interface beside a bare driver.
