@@ -127,6 +127,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [sql-round-trips](sql-round-trips.md): Fewer round trips, and the limit of one PostgreSQL server.
 - [sql-rate](sql-rate.md): Where the PostgreSQL store's time goes.
 - [postgres-speed](postgres-speed.md): Each interface against a bare driver, and what halved the cost of steps and joined calls.
+- [postgres-accounting](postgres-accounting.md): Where a PostgreSQL booking's CPU goes, and what failed to lower it.
 - [versus-runs](versus-runs.md): Every SQL interface from one commit, on eight cores and on 32, beside its aim.
 - [reservations](reservations.md): A held part can be an ordinary row, so many share one commit.
 - [reservation-log](reservation-log.md): A log of batches replaced the rows for each part.

@@ -88,5 +88,4 @@ In a batch the application's own update and insert take 1.4 ms, the store's othe
 ## What is left to try
 
 - Each further database transaction in a joined part, and so each statement outside one, costs a round trip and a reading of the table of locks that nothing can share.
-- The opening of steps could go with their first statement.
 - A reservation batch could begin while the last one's commit is being flushed.
