@@ -45,6 +45,9 @@ restored one owns it". The repair believed that. I had foreseen this for a shard
 
 The first test under load passed over aborts, and so missed that no joined call could succeed at a second shard. It now needs a commit of each kind at each shard.
 
+In the lab, up to half of a client's bookings were refused while slots moved. I took that for lack of CPU, and it was not. Tries with one idempotency key conflict, and the client counted those as conflicts over hot rows.
+It tolerates some while commits are quick. Once a move had slowed them, it cut itself to a few tries at once. Leaving such tries out, by itself, took the failures in one addition from 1,241 to 0 at 1,500 a second, and from 3,312 to 0 at 2,000.
+
 ## Figures
 
 All are from three crowded cores, so the times are noisy.
@@ -57,5 +60,11 @@ All are from three crowded cores, so the times are noisy.
 
 `go test ./verify/e2e/shards -run ManyRows -rows 1000000 -v` repeats that. The embedded store's rows are not ordered by slot, so each move scans them all, which was most of its time.
 
-`scenarios/reshard.toml` has 75 processes, which filled three cores at 1,000 bookings a second and failed some even between the moves, with no violation. With two services and two clients at that rate,
-no booking failed outside the power loss. The 48 moves closed their slots for 46 ms at the median, and 90 ms at most. The p99 of the second with the first addition was 39 ms, and about 10 ms around it.
+`scenarios/reshard.toml` has 75 processes, which fill three cores at 1,000 bookings a second, so it was not run at its own 15,000. No run had a violation.
+Seconds 25 to 30 are counted as the power loss's, since a booking belongs to the second in which it arrived.
+
+| changes to the scenario | bookings a second | failed outside the power loss | median time for which a move closed its slots, ms |
+| --- | --: | --: | --: |
+| none | 1,000 | 11 of about 44,000 | 884 |
+| one client, and one process for the other services | 1,500 | 0 | 96 |
+| two services and two clients | 5,000 | 0 | 390 |
