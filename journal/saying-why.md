@@ -23,6 +23,16 @@ So a new acceptor invites reports with one, and only then is sent any. No format
 
 A client is believed about time, and a coordinator about the outcome. Reports have a history of their own, so a client cannot push out the coordinator's. A metric names a service only if the acceptor knows it from a credential.
 
+## What it costs
+
+This is the share of the timing, the reports and both histories in the CPU profiles of all processes. Each is one run of 15 s with `--profile`, on three shared cores, with 50 services in two processes.
+It leaves out the link's and the collector's work for the reports, which are about 120 bytes for each booking in steps.
+
+| load | share of the CPU, % |
+| --- | --: |
+| `peak` at 3,000 a second | 0.25 |
+| `peak-steps` at 2,000 a second | 0.95 |
+
 ## `status` and its exit status
 
 An acceptor cannot know of a service that was issued after the founding and whose packets never arrive. Nor can it know whether a service that is down is meant to be. Failing whenever one is down would also break every script that

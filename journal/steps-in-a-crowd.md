@@ -8,6 +8,8 @@ The p99 is that of a booking with eight steps and a commit, so 30 ms leaves abou
 `25f22e86` has a switch for each option, a trace of one step in 64, and `scripts/trial`, which prints these tables. Unless it says otherwise, each row is **one run of 3 s** on a quiet 32-core virtual machine, with 5% loss.
 The controls drifted by about a tenth, so smaller differences in the p99 mean nothing. No run broke a promise. An earlier set of 22 runs is left out: its host kept back about 60% of the CPU, and all but one of them failed bookings.
 
+The rows are of the trials' switches. The finished changes were not measured together here; [the results](../docs/results.md) have the current figures.
+
 ## Where a step's time went
 
 These are means in µs, with replies already lazy. A step crosses the network four times, and the floor for that is about 0.4 ms.
