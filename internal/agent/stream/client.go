@@ -53,15 +53,38 @@ func (c *connection) restrain(ctx context.Context, r *Request) *Message {
 	for i, op := range r.Ops {
 		services[i] = op.Service
 	}
-	if full, ok := p.enter(services...); !ok {
+	if r.Key != nil {
+		if !c.keepers.enter(r.Key.Service) {
+			return &Message{Error: turnedAway(r, "", r.Key.Service+" keeps the transaction's key, and is unreachable")}
+		}
+		defer c.keepers.leave(r.Key.Service)
+	}
+	if full, ok := p.enter(services...); !ok && r.Key == nil {
 		return &Message{Error: turnedAway(r, full, errRestrained(full).Error())}
+	} else if !ok { // an earlier try may have committed
+		return resultOf(c.Client.Run(keelwright.Outside(ctx), func(context.Context) error { return errRestrained(full) }, optionsOf(r)...))
 	}
 	m := c.carryOut(ctx, r, p)
-	if e := m.Error; e != nil && e.Kind == Aborted && e.Cause == "busy" && r.Op != "run" { // whose calls have each been noted
+	switch e := m.Error; {
+	case e == nil:
+		c.keepers.noteCommit(p.used(), r.Key)
+	case e.Cause == "unreachable":
+		c.keepers.noteUnreachable(e.Service)
+	case e.Kind == Aborted && e.Cause == "busy" && r.Op != "run": // whose calls have each been noted
 		p.noteBusy(e.Service)
 	}
 	p.leave(m.Error == nil)
 	return m
+}
+
+func optionsOf(r *Request) (opts []keelwright.TxOption) {
+	if r.Key != nil {
+		opts = append(opts, keelwright.Key(r.Key.Service, r.Key.Key))
+	}
+	if r.ReadYourWrites {
+		opts = append(opts, keelwright.ReadYourWrites())
+	}
+	return opts
 }
 
 // turnedAway answers a request for which there is no room.
@@ -77,13 +100,7 @@ func (c *connection) carryOut(ctx context.Context, r *Request, p *pass) *Message
 	for i, op := range r.Ops {
 		ops[i] = OpFor(op.Service, op.Payload)
 	}
-	var opts []keelwright.TxOption
-	if r.Key != nil {
-		opts = append(opts, keelwright.Key(r.Key.Service, r.Key.Key))
-	}
-	if r.ReadYourWrites {
-		opts = append(opts, keelwright.ReadYourWrites())
-	}
+	opts := optionsOf(r)
 	switch r.Op {
 	case "commit":
 		id, err := c.Client.Commit(ctx, ops...)

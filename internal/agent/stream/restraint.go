@@ -121,6 +121,12 @@ func (p *pass) noteBusy(service string) {
 	p.windows[service], p.refusals, p.last = max(shrinkage*window, leastWindow), p.refusals+1, time.Now()
 }
 
+func (p *pass) used() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.services)
+}
+
 // leave ends the transaction. A window grows by one for each windowful of commits.
 func (p *pass) leave(committed bool) {
 	p.mu.Lock()

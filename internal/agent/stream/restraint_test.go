@@ -9,26 +9,36 @@ import (
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/agent/stream"
 	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/embedded"
 )
 
 // A crowdedStore has no room for work while it is full.
 type crowdedStore struct {
-	idleStore
+	keelwright.WorkStore
 	full  atomic.Bool
 	asked atomic.Int32
 }
 
 func (s *crowdedStore) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
-	if s.asked.Add(1); s.full.Load() {
+	if !info.OnlyReadsClaims && s.asked.Add(1) > 0 && s.full.Load() {
 		return nil, keelwright.ErrNoRoom
 	}
-	return s.idleStore.Begin(ctx, service, info)
+	return s.WorkStore.Begin(ctx, service, info)
 }
 
 func TestTheAgentItselfRefusesTheExcessOfABusyServiceAndNothingElse(t *testing.T) {
-	cluster, yard := keelwrighttest.New(t), new(crowdedStore)
+	echoing := func() keelwright.WorkStore {
+		db, err := embedded.Open(t.TempDir(), func(_ context.Context, _ *embedded.Tx, req keelwright.Request) error {
+			return req.SetResult(req.Payload)
+		})
+		check(t, err)
+		t.Cleanup(func() { check(t, db.Close()) })
+		return db
+	}
+	yard, vessel := &crowdedStore{WorkStore: echoing()}, echoing()
+	cluster := keelwrighttest.New(t)
 	cluster.Serve(yard, "yard")
-	cluster.Serve(new(idleStore), "vessel")
+	cluster.Serve(vessel, "vessel")
 	socket, _ := serve(t, cluster)
 	lib := connect(t, socket, nil)
 	exec := func(service string, key *stream.Key) *stream.Error {
@@ -51,6 +61,8 @@ func TestTheAgentItselfRefusesTheExcessOfABusyServiceAndNothingElse(t *testing.T
 		<-returned
 	}
 
+	keyed := stream.Request{Op: "exec", Ops: []stream.Op{{Service: "yard", Payload: []byte("slot 7")}}, Key: &stream.Key{Service: "vessel", Key: "old"}}
+	first := lib.Do(keyed, nil)
 	yard.full.Store(true)
 	within(2, func() {
 		if e := exec("yard", nil); e == nil || e.Kind != stream.Aborted {
@@ -65,8 +77,11 @@ func TestTheAgentItselfRefusesTheExcessOfABusyServiceAndNothingElse(t *testing.T
 		if e := exec("yard", nil); e == nil || e.Kind != stream.Refused || e.Cause != "busy" || e.Service != "yard" {
 			t.Errorf("the excess got %+v", e)
 		}
-		if e := exec("yard", &stream.Key{Service: "vessel", Key: "k"}); e == nil || e.Kind != stream.Unknown {
-			t.Errorf("with a key that was not looked up, it got %+v", e)
+		if e := exec("yard", &stream.Key{Service: "vessel", Key: "k"}); e == nil || e.Kind != stream.Aborted || e.Cause != "busy" {
+			t.Errorf("with a new key, it got %+v", e)
+		}
+		if again := lib.Do(keyed, nil); !again.Repeated || again.Tx != first.Tx || string(again.Values["yard"]) != "slot 7" {
+			t.Errorf("with the key of %+v, it got %+v", first, again)
 		}
 		heedless := lib.Do(stream.Request{Op: "run"}, func(s *reference.Scope) error {
 			_, _ = s.Step("yard", nil)

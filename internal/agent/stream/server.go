@@ -52,6 +52,7 @@ type Server struct {
 	scopes    scopes
 	handlers  handlers
 	restraint *restraint
+	keepers   keepers
 	busy      atomic.Int64 // requests in progress, on all connections
 	stopping  atomic.Bool
 }

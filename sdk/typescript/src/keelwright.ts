@@ -51,6 +51,7 @@ export class Keelwright {
   #dialled?: Link;
   #ready?: Link;
   #problem = "it has not answered, which it does once it has reached the cluster";
+  #lost = Infinity; // when the last connection that was ready ended
   #closing = false;
 
   constructor(options: Options = {}) {
@@ -191,7 +192,9 @@ export class Keelwright {
   }
 
   async #link(waitMs: number): Promise<Link> {
-    for (const giveUp = performance.now() + waitMs; !this.connected; await sleep(reconnectPauseMs / 5)) {
+    // If each request waited afresh for an agent that stays away, its callers would run out of threads.
+    const latest = waitMs === startWaitMs ? Infinity : this.#lost + requestWaitMs;
+    for (const giveUp = Math.min(performance.now() + waitMs, latest); !this.connected; await sleep(reconnectPauseMs / 5)) {
       if (this.#closing) throw new KeelwrightError({ message: "this Keelwright has been closed" });
       if (performance.now() > giveUp) {
         throw new KeelwrightError({ message: `the Keelwright agent at ${this.#options.socket} is not ready: ${this.#problem}` });
@@ -209,7 +212,9 @@ export class Keelwright {
         link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(pool), connections });
         if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
         if (!this.#closing) this.#ready = link;
+        this.#lost = Infinity;
         await link.closed;
+        this.#lost = performance.now();
         this.#problem = describe(link.failure);
       } catch (error) {
         this.#problem = describe(link.failure ?? error);

@@ -17,7 +17,10 @@ import javax.sql.DataSource;
 final class Agent {
   private static final long RECONNECT_PAUSE_MS = 50;
 
-  /** How long a request waits for an agent that is restarting. */
+  /**
+   * How long after its loss requests wait for an agent that is restarting. If each waited afresh, they would
+   * take all of a server's threads, and more would queue behind them.
+   */
   private static final Duration RESTART_WAIT = Duration.ofSeconds(2);
 
   private final Path socket;
@@ -33,6 +36,7 @@ final class Agent {
   private volatile List<String> services = List.of();
   private volatile String whyAbsent = "it has not been tried yet";
   private volatile boolean closed;
+  private volatile Long lost; // when the last link ended, unless there has been another since
 
   private Agent(Path socket) {
     this.socket = socket;
@@ -59,7 +63,9 @@ final class Agent {
       for (; !closed; Thread.sleep(RECONNECT_PAUSE_MS)) {
         try (var next = new Link(socket, () -> pool, () -> connections, this::handle)) {
           greet(next);
+          lost = null;
           next.awaitClose();
+          lost = System.nanoTime();
           Keelwright.LOG.log(Level.WARNING, "lost the Keelwright agent at {0}; reconnecting", socket);
         } catch (IOException | RuntimeException e) {
           whyAbsent = e.getMessage();
@@ -88,7 +94,8 @@ final class Agent {
 
   /** Returns the current link, after a short wait if there is none. */
   Link link() throws IOException, InterruptedException {
-    return isReady() ? link : link(RESTART_WAIT);
+    Long since = lost;
+    return isReady() ? link : link(since == null ? RESTART_WAIT : RESTART_WAIT.minusNanos(System.nanoTime() - since));
   }
 
   private synchronized Link link(Duration wait) throws IOException, InterruptedException {
