@@ -93,6 +93,11 @@ func (q *Turns) await(ctx context.Context, isRetry bool) bool {
 	case <-time.After(longestForATurn):
 	}
 	q.mu.Lock()
+	// The bound rises only by rounds of commits. If tries are slow, it would go on refusing work long after the last conflict.
+	if time.Since(w.since) >= longestForATurn && time.Since(q.conflictAt) >= longestForATurn {
+		q.limit = flow.NewContention(int(q.inFlight.Load()) + q.waiting.Len()/2)
+		q.admit()
+	}
 	select {
 	case <-w.admitted:
 		return true

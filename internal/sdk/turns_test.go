@@ -123,3 +123,33 @@ func TestNobodyQueuesWhileAStoreShedsItsOwnHotKeys(t *testing.T) {
 		}
 	})
 }
+
+// The bound rises by rounds of commits, so where tries are slow it would stay low long after its cause had gone.
+func TestNobodyIsRefusedForConflictsThatHaveStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Turns
+		var refused atomic.Int64
+		offer := func(tries int, conflict bool) {
+			for range tries {
+				go func() {
+					turn, ok := q.Take(t.Context(), nil, 0)
+					if !ok {
+						refused.Add(1)
+						return
+					}
+					time.Sleep(200 * time.Millisecond)
+					q.End(turn, Ending{Finished: !conflict, Conflict: conflict})
+				}()
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+		offer(200, true)
+		if offer(250, false); refused.Swap(0) == 0 {
+			t.Error("the conflicts held nothing back, so nothing is shown")
+		}
+		offer(250, false)
+		if time.Sleep(time.Minute); refused.Load() > 0 {
+			t.Errorf("%d were refused, seconds after the last conflict", refused.Load())
+		}
+	})
+}
