@@ -119,9 +119,29 @@ They were timed only together, by `go run ./verify/versus -rate x16 -log-size 0`
 | `java-joined` | | 0.56 | | 79 | 37 |
 
 A payload still takes the path of a joined call, which reads the server's table of locks twice. Leaving out the first reading, unsafely, gave `node-commit` 0.15 and 70 ms.
-So small cuts will not do, and payloads need the first of these, none of which was built:
 
-- **Running a payload's statements with no turn and no savepoint,** as Go's handler does. A handler may catch an error or roll back, and programs rely on that. It could be run again on the careful path, but each library would need the list of plain statements.
-- **Sending `BEGIN` with the first statement,** and `COMMIT` with the end. That would leave 6 messages.
-- **Preparing the opening too.** The agent does not yet know which session it will get, so each new connection would log an error.
-- **Not reading the table of locks as a loan begins.** The store would then release a lock that the application had left on the session.
+## A second cut
+
+A profile of `node-commit` gave 11 ms for a part, where Go's takes 2.2: 5.7 in the server, 2.0 in the agent, 2.5 in Node and 0.6 elsewhere. At least a third of the server's went on its table of locks.
+
+| change | what it saves |
+| --- | --- |
+| A session that has been lent before begins from prepared statements, and reads neither the table of locks nor the list of statements. | The opening takes the server 0.5 ms, and not 2.0, by its own account in the audit. |
+| A library does not wait for a scope's first `BEGIN`, or for a `COMMIT` that can have nothing to say. | Two of a payload's eight messages, and two waits. Not timed by itself. |
+| The connection goes back before the agent looks for the prepared part. | One round trip of the pool's time. Not timed. |
+
+The agent does not know which session it will get, so it expects an old one only after eight in a row. The table of locks was read so that the store would not release a lock that the application had left.
+Now it releases none unless it has counted them, which it does before a statement that seems to use any. The first version forgot the lock that the store itself takes for some votes, and left that on the connection. The audit showed it, as refusals.
+
+These are three alternating runs with 16 callers, on eight cores of [a noisy machine](xa-cost.md#a-second-round). Python and Java were not measured again.
+
+| | the server's ms a booking at `b1bb3c70` | at `d1952f03` | all, before | after | share of Go's rate, after |
+| --- | --- | --- | --- | --- | --- |
+| `node-commit` | 30, 98, 38 | 21, 22, 27 | 55, 159, 71 | 49, 55, 62 | 0.20, 0.16, 0.15 |
+| `node-joined` | 40, 44, 44 | 20, 21, 18 | 87, 94, 95 | 64, 70, 62 | |
+
+**The target of 0.7 is missed.** For `Commit` it allows 3.1 ms for a part, and the agent and Node alone take more. What is left to try:
+
+- **No reading of the table of locks at a payload's vote.** Go's handler has none. But a lock for the session would then be neither refused nor released, so it was not done.
+- **Statements that wait for no turn.** We estimate 0.45 of Go's rate with that and the above. Each library would have to keep a statement from overtaking a rollback.
+- **One thread for an agent that is not busy.** `GOMAXPROCS=1` saved a sixth of the agent's CPU, which is 3% of the whole.

@@ -15,7 +15,7 @@ import (
 
 const (
 	reconnectPause = 20 * time.Millisecond
-	connectWait    = 2 * time.Second // of a request, while the agent is away
+	connectWait    = 2 * time.Second // of requests, from when the agent was lost
 )
 
 // A Handler handles a payload, and returns its result.
@@ -26,6 +26,7 @@ type Library struct {
 	pool    *pgxpool.Pool
 	handler Handler
 	link    atomic.Pointer[link]
+	lost    atomic.Pointer[time.Time] // when the last one ended
 }
 
 // Open connects in the background, and again whenever the connection breaks, until ctx ends. The handler
@@ -66,13 +67,14 @@ func (lib *Library) stayConnected(ctx context.Context, socket string) error {
 	}
 	lib.link.Store(l)
 	<-l.closed
+	lib.lost.Store(new(time.Now()))
 	lib.link.Store(nil)
 	return errAgentGone
 }
 
 func (lib *Library) awaitLink() *link {
 	for began := time.Now(); ; time.Sleep(reconnectPause) {
-		if l := lib.link.Load(); l != nil || time.Since(began) > connectWait {
+		if l := lib.link.Load(); l != nil || time.Since(*cmp.Or(lib.lost.Load(), &began)) > connectWait {
 			return l
 		}
 	}

@@ -51,7 +51,7 @@ export class Keelwright {
   #dialled?: Link;
   #ready?: Link;
   #problem = "it has not answered, which it does once it has reached the cluster";
-  #lost = Infinity; // when the last connection that was ready ended
+  #lost = Infinity; // when the last connection that was ready ended, or fell silent
   #closing = false;
 
   constructor(options: Options = {}) {
@@ -214,7 +214,7 @@ export class Keelwright {
         if (!this.#closing) this.#ready = link;
         this.#lost = Infinity;
         await link.closed;
-        this.#lost = performance.now();
+        this.#lost = performance.now() - 1000 * link.silence;
         this.#problem = describe(link.failure);
       } catch (error) {
         this.#problem = describe(link.failure ?? error);

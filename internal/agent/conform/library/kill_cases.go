@@ -45,6 +45,13 @@ var killCases = []testCase{
 				t.refuse(t.peer, run(call(first, t.a.url(), t.add("x"))), stream.Aborted)
 			}
 		})
+		began := time.Now()
+		for range 10 {
+			t.refuse(t.a, plain, stream.Refused)
+		}
+		if took := time.Since(began); took > 9*time.Second {
+			t.fatalf("ten more requests took %v, so each waited afresh for the agent, which would take all of a server's threads", took)
+		}
 		t.wantCount("x", 1, native)
 		t.wantCount("x", 0, first)
 	}},

@@ -36,7 +36,7 @@ final class Agent {
   private volatile List<String> services = List.of();
   private volatile String whyAbsent = "it has not been tried yet";
   private volatile boolean closed;
-  private volatile Long lost; // when the last link ended, unless there has been another since
+  private volatile Long lost; // when the last link ended or fell silent, unless there has been another since
 
   private Agent(Path socket) {
     this.socket = socket;
@@ -65,7 +65,7 @@ final class Agent {
           greet(next);
           lost = null;
           next.awaitClose();
-          lost = System.nanoTime();
+          lost = System.nanoTime() - next.silence().toNanos();
           Keelwright.LOG.log(Level.WARNING, "lost the Keelwright agent at {0}; reconnecting", socket);
         } catch (IOException | RuntimeException e) {
           whyAbsent = e.getMessage();
