@@ -93,6 +93,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [wake-ups](wake-ups.md): Waking threads, and not sending packets, is the cost.
 - [run-to-completion](run-to-completion.md): One thread takes a prepare from the packet to the vote.
 - [a-cold-service](a-cold-service.md): What a quiet service pays for each batch, and what made that cheaper.
+- [a-shorter-path](a-shorter-path.md): Fewer allocations, maps and pages for each part, and why that does not halve its cost.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
@@ -167,6 +168,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [checks-restored](checks-restored.md): Two mistakes of the lab's own.
 - [releases](releases.md): How a release is built, and how an upgrade is tested.
 - [modules](modules.md): The repository is several Go modules.
+- [card-payments](card-payments.md): How a booking is tied to an outside processor that cannot prepare.
 
 ## Earlier measurements
 
