@@ -24,6 +24,8 @@ type sharding struct {
 	initial shard.Self    // with the tenure in which it became a shard
 	tenure  atomic.Uint64 // one more than its store's generation now; 0 until the acceptors have said
 	uses    sync.Map      // from *openWork to *slotUse
+
+	unfenced unfencedParts
 }
 
 // A slotUse is what a shard knows of one open work.
@@ -66,6 +68,9 @@ func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID,
 	}
 	if err := s.store.InitSlots(ctx, s.initial.Initial().Encode()); err != nil {
 		return 0, fmt.Errorf("writing its slots: %w", err)
+	}
+	if direct, ok := s.store.(shard.DirectStore); ok {
+		direct.DoubtSlots(s.doubts)
 	}
 	_, err := s.table(ctx)
 	return protocol.StoreID(id ^ shardedMask), err
@@ -121,6 +126,12 @@ func (s *sharding) decode(b []byte) (shard.Record, error) {
 	}
 	r.Tenure = cmp.Or(r.Tenure, s.initial.Tenure) // the first records are written before the acceptors have accepted the setting
 	return r, err
+}
+
+// doubts is false while the process starts, since nothing shows a restore until the acceptors have answered.
+func (s *sharding) doubts(record []byte) bool {
+	r, err := s.decode(record)
+	return err == nil && s.tenure.Load() != 0 && s.self().Doubts(r)
 }
 
 func (s *sharding) table(ctx context.Context) (*shard.Table, error) {

@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 )
 
@@ -35,6 +38,10 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 	}
 	// A page may be longer than a step can carry, so the work keeps it from one piece to the next.
 	switch use := s.useOf(w); o.Op {
+	case shard.Close:
+		if err := s.unfenced.ended(ctx, h.p.cfg.Store.Held); err != nil {
+			return nil, err
+		}
 	case shard.Export:
 		if o.Offset == 0 {
 			use.page, err = s.change(ctx, tx, o)
@@ -52,6 +59,32 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 		o.Data = use.page
 	}
 	return s.change(ctx, tx, o)
+}
+
+// unfencedParts stands in for the drain of parts that were prepared before the store was a shard. Those share no slot and
+// may have written any. Nothing tells them from later ones, so a process closes no slot until all that it first saw have ended.
+type unfencedParts struct {
+	mu     sync.Mutex
+	listed bool
+	left   []protocol.Part
+}
+
+func (u *unfencedParts) ended(ctx context.Context, held func(context.Context) ([]protocol.Part, error)) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.listed && len(u.left) == 0 {
+		return nil
+	}
+	now, err := held(ctx)
+	if err != nil {
+		return err
+	} else if u.listed {
+		now = slices.DeleteFunc(u.left, func(p protocol.Part) bool { return !slices.Contains(now, p) })
+	}
+	if u.left, u.listed = now, true; len(now) > 0 {
+		return fmt.Errorf("%w: transaction %v has not ended; see `keelwright pending`", ErrConflict, now[0].ID)
+	}
+	return nil
 }
 
 // change checks an order against the slots' records, and changes them together with the data.

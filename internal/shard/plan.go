@@ -2,6 +2,11 @@
 
 package shard
 
+import (
+	"cmp"
+	"slices"
+)
+
 // A Survey has the table of each of a service's shards, by number. They were not read at one moment.
 type Survey []*Table
 
@@ -19,6 +24,16 @@ func (s Survey) Tidy() (Task, bool) {
 	return s.first(func(shard int, slot Slot) Head { return Tidying(s[shard].Entries[slot]) })
 }
 
+// Reopening is like [Survey.Tidy], but only reopens slots, and some of the tables may be nil.
+func (s Survey) Reopening() (Task, bool) {
+	return s.first(func(shard int, slot Slot) Head {
+		if s[shard] == nil || !s[shard].Entries[slot].Phase.Owned() {
+			return Head{}
+		}
+		return Tidying(s[shard].Entries[slot])
+	})
+}
+
 // Tidying returns the order that clears away what a move has left of one slot in one store, or the zero Head.
 func Tidying(e Entry) Head {
 	switch {
@@ -34,32 +49,63 @@ func Tidying(e Entry) Head {
 // A Settle is right only with a tenure that was read before the survey began.
 func (s Survey) Mend() (Task, bool) {
 	entries := make([]Entry, len(s))
-	return s.first(func(shard int, slot Slot) Head {
-		for i, t := range s {
-			entries[i] = t.Entries[slot]
-		}
-		return Mending(entries, shard)
-	})
+	return s.first(func(shard int, slot Slot) Head { return Mending(s.entries(slot, entries), shard) })
 }
 
 // Mending returns the order that mends one slot in one store, given every shard's entry, or the zero Head.
 func Mending(entries []Entry, shard int) Head {
-	var latest Entry
-	var otherReceives bool
+	own, latest := entries[shard], latestOf(entries)
+	wrong := own.Doubt
+	var otherReceives, otherOwns bool
 	for i, e := range entries {
-		if e.Generation > latest.Generation {
-			latest = e
+		if i != shard {
+			wrong = wrong || int(e.Owner) == shard && e.Generation > own.Generation // callers are sent here, so it must serve them or send them on
+			otherReceives, otherOwns = otherReceives || e.Phase == Receiving, otherOwns || e.Phase.Owned()
 		}
-		otherReceives = otherReceives || i != shard && e.Phase == Receiving
 	}
-	own := entries[shard]
-	switch wrong := own.Doubt || own.Generation < latest.Generation && int(latest.Owner) == shard; {
-	case !wrong && own.Phase == Receiving:
+	switch opens := int(latest.Owner) == shard; {
+	case own.Phase == Receiving && !(wrong && opens):
 		return Head{Op: Disown}
 	case !wrong || otherReceives: // a shard that seems only to be receiving may hold a switch that has committed
 		return Head{}
+	case opens && otherOwns || !opens && own.serves(): // the other is settled first, or else this is a dispute
+		return Head{}
 	}
 	return Head{Op: Settle, Generation: latest.Generation, Owner: latest.Owner}
+}
+
+func latestOf(entries []Entry) Entry {
+	return slices.MaxFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Generation, b.Generation) })
+}
+
+func (e Entry) serves() bool { return e.Phase.Owned() && !e.Doubt }
+
+func (s Survey) entries(slot Slot, into []Entry) []Entry {
+	for i, t := range s {
+		into[i] = t.Entries[slot]
+	}
+	return into
+}
+
+// A Dispute is a slot that one shard serves, while another is named as its latest owner. A store has then come back from
+// a past that an earlier repair had given up. Each may have commits that the other lacks, so only an operator can choose.
+type Dispute struct {
+	Slot           Slot
+	Server, Latest int
+}
+
+// Dispute returns the first, or the zero value. A move can make one appear in a single survey.
+func (s Survey) Dispute() Dispute {
+	entries := make([]Entry, len(s))
+	for slot := Slot(1); slot <= Slots; slot++ {
+		latest := int(latestOf(s.entries(slot, entries)).Owner)
+		for shard, e := range entries {
+			if e.serves() && shard != latest {
+				return Dispute{slot, shard, latest}
+			}
+		}
+	}
+	return Dispute{}
 }
 
 // first returns the first order that is wanted, for as many neighbouring slots as want the same.

@@ -10,6 +10,12 @@ type Store interface {
 	ReadSlots(ctx context.Context) ([][]byte, error)
 }
 
+// A DirectStore is a [Store] that also fences what its program does outside transactions.
+type DirectStore interface {
+	// DoubtSlots gives it [Self.Doubts].
+	DoubtSlots(doubts func(record []byte) bool)
+}
+
 // A Row is one of a slot's rows or claims, in a form that only its kind of store reads.
 type Row struct{ Key, Value []byte }
 

@@ -12,10 +12,10 @@ const pageRows = 4096
 
 // Keys yields, in the order of their bytes, the service's keys that have a value or a count other than 0.
 // It takes no lock, so it is no snapshot: a key that is added or removed meanwhile may be yielded or not.
-// An error ends the iteration.
+// An error ends the iteration. A shard yields its own keys, and the copies of any that are moving.
 func (db *DB) Keys(service string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		err := db.err()
+		service, _, err := db.shardOf(service)
 		if err == nil {
 			_, err = db.writeBehind()
 		}

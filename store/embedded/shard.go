@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,14 @@ import (
 // that is in another slot than its caller's key. Every shard of a service must have the same function, for good.
 func WithShardKey(by func(key string) string) Option { return func(s *settings) { s.shardKey = by } }
 
-// ErrOtherShard is the error of a [DB.Update] that uses a key which another shard owns.
+// ErrOtherShard is the error of [DB.Get], [DB.Count] and [DB.Update] for a key that another shard owns.
+// While a key is moving, their error is [keelwright.ErrConflict].
 var ErrOtherShard = errors.New("embedded: another shard owns the key")
 
 var (
-	_ shard.Store = (*DB)(nil)
-	_ shard.Work  = (*work)(nil)
+	_ shard.Store       = (*DB)(nil)
+	_ shard.DirectStore = (*DB)(nil)
+	_ shard.Work        = (*work)(nil)
 )
 
 // A slot has two of the rows in kept.go. One has its record. Work shares the other, so that a slot which is
@@ -70,11 +73,57 @@ func (db *DB) ReadSlots(context.Context) (records [][]byte, _ error) {
 	return records, nil
 }
 
+// DoubtSlots is for [keelwright.Serve].
+func (db *DB) DoubtSlots(doubts func(record []byte) bool) { db.doubts.Store(&doubts) }
+
+// shardOf returns the name under which a service's rows are kept. If the store is one of its shards, that is the shard's.
+func (db *DB) shardOf(service string) (name string, sharded bool, _ error) {
+	s, err := db.committed(keptService, recordKeys[1])
+	if s.value == nil || err != nil {
+		return service, false, err
+	}
+	r, err := shard.DecodeRecord(s.value)
+	for n := 0; n < shard.MaxShards && err == nil; n++ {
+		if name := shard.Name(shard.Service(service), n); shard.NewSelf(name, 0).Holder == r.Holder {
+			return name, true, nil
+		}
+	}
+	return service, false, err
+}
+
+// checkOwned takes a slot's record.
+func (db *DB) checkOwned(record []byte) error {
+	if r, _ := shard.DecodeRecord(record); !r.Phase.Owned() {
+		return ErrOtherShard
+	} else if doubts := db.doubts.Load(); doubts != nil && (*doubts)(record) {
+		return shard.ErrDoubt
+	} else if r.Phase == shard.Drained { // the switch may have committed
+		return keelwright.ErrConflict
+	}
+	return nil
+}
+
+// owned is committed for a program's own reads. Those take no lock, so a row counts if its slot's record is the same before and after.
+func (db *DB) owned(service, key string) (row state, err error) {
+	service, sharded, err := db.shardOf(service)
+	if err == nil && !sharded {
+		return db.committed(service, key)
+	}
+	for before := []byte(nil); err == nil; {
+		now, failed := db.committed(keptService, recordKeys[db.slotOf(key)])
+		if err = cmp.Or(failed, db.checkOwned(now.value)); err != nil {
+			break
+		} else if bytes.Equal(before, now.value) {
+			return row, nil
+		}
+		before = now.value
+		row, err = db.committed(service, key)
+	}
+	return state{}, err
+}
+
 // checkSlot keeps a Tx to rows that a move would wait for.
 func (tx *Tx) checkSlot(key string) error {
-	if tx.part.Service == keptService {
-		return nil
-	}
 	slot := tx.db.slotOf(key)
 	if slices.Contains(tx.slots, slot) {
 		return nil
@@ -82,13 +131,12 @@ func (tx *Tx) checkSlot(key string) error {
 		return fmt.Errorf("embedded: the key %.60q is not in the slot that the caller gave with By, so another shard may own it: see WithShardKey", key)
 	}
 	b, err := tx.share(slot)
-	switch r, _ := shard.DecodeRecord(b); {
-	case err != nil || r.Phase == shard.Open:
-		return err
-	case r.Phase.Owned():
+	if err = cmp.Or(err, tx.db.checkOwned(b)); err != nil {
+		tx.slots = nil // so that the next use is refused too
+	} else if !slices.Contains(tx.slots, slot) { // it is closed for a move
 		return keelwright.ErrConflict
 	}
-	return ErrOtherShard
+	return err
 }
 
 func (tx *Tx) share(slot shard.Slot) ([]byte, error) {

@@ -44,7 +44,8 @@ type change struct {
 	register keelwright.Register
 	saved    bool         // a checkpoint lists it as held
 	reusable bool         // no method of its Tx can run any more
-	local    bool         // it is an Update of a shard, which may not be served yet
+	update   bool         // it is an Update
+	local    bool         // and of a shard's rows, though that may not be served yet
 	slots    []shard.Slot // that it may use, if the store is a shard
 
 	// Most parts have one claim, at most one entry and a short record, and then need no other memory.
@@ -128,7 +129,7 @@ func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
 	if tx.ctx == nil {
 		return errTxOver
 	}
-	if tx.local || tx.db.isShard.Load() {
+	if tx.local || tx.db.isShard.Load() && !tx.update {
 		if err := tx.checkSlot(key); err != nil {
 			return err
 		}

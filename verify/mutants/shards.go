@@ -19,6 +19,9 @@ var shardBugs = []bug{
 	{"reopened-after-switch", "A slot that has been given away can be reopened.", []edit{
 		{shard, "ok = r.Phase.Owned() && r.Move == o.Move", "ok = r.Move == o.Move"},
 	}},
+	{"unfenced-part-not-drained", "A slot moves while a part from before the split is held.", []edit{
+		{sdk, "now, true; len(now) > 0 {", "now, true; false {"},
+	}},
 	{"restored-shard-serves", "A restored shard serves the slots that its backup had.", []edit{
 		{shard, "return r.Phase.Owned() && r.Tenure != s.Tenure", "return false"},
 	}},

@@ -125,8 +125,13 @@ func (m *Mover) transact(ctx context.Context, f func(context.Context) error) err
 	ctx, cancel := context.WithTimeout(keelwright.Outside(ctx), transactionLimit)
 	defer cancel()
 	_, err := m.Client.Run(ctx, f, keelwright.ReadYourWrites())
-	if e, ok := err.(*keelwright.AbortedError); ok && e.Cause == keelwright.CauseDeclined && e.Reason != shard.ErrOvertaken.Error() {
+	if e, ok := err.(*keelwright.AbortedError); ok && e.Cause == keelwright.CauseDeclined && !overtaken(err) {
 		return final{fmt.Errorf("%s refused: %s", e.Service, printable.String(e.Reason))}
 	}
 	return err
+}
+
+func overtaken(err error) bool {
+	e, ok := err.(*keelwright.AbortedError)
+	return ok && e.Reason == shard.ErrOvertaken.Error()
 }

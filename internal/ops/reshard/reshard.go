@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	closedFor = 200 * time.Millisecond
 	// retryAfter is the pause after a failure that may pass, as when a shard is down.
 	retryAfter = 250 * time.Millisecond
+	// maxYield bounds the further pause of a command that another keeps getting ahead of.
+	maxYield = time.Minute
 )
 
 // A Mover works on one service.
@@ -68,11 +71,14 @@ func (m *Mover) Exists(ctx context.Context, n int) bool {
 
 // persist gives step one survey after another, until it is done.
 func (m *Mover) persist(ctx context.Context, shards int, step func(shard.Survey) (done bool, _ error)) error {
+	yield := retryAfter
 	for said := ""; ctx.Err() == nil; {
 		s, errs := m.Survey(ctx, shards)
 		done, err := false, errors.Join(errs...)
 		if err == nil {
 			done, err = step(s)
+		} else if task, has := s.Reopening(); has && said == "" && m.carryOut(ctx, task) == nil {
+			continue // a shard that is down must not keep another's slots closed
 		}
 		if done || errors.As(err, new(final)) || errors.Is(err, sdk.ErrNotSharded) {
 			return err
@@ -83,7 +89,10 @@ func (m *Mover) persist(ctx context.Context, shards int, step func(shard.Survey)
 			said = err.Error()
 			m.Report("waiting: %s", said)
 		}
-		sleep(ctx, retryAfter)
+		if sleep(ctx, retryAfter); overtaken(err) { // each command clears the other's move away, until one waits for longer than a move takes
+			yield = min(2*yield, maxYield)
+			sleep(ctx, rand.N(yield))
+		}
 	}
 	return fmt.Errorf("stopped before the end; run the command again to go on: %w", ctx.Err())
 }
@@ -145,6 +154,13 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 		}
 		task, has := s.Mend()
 		if !has {
+			if d := s.Dispute(); d != tenures.Dispute() {
+				return false, nil
+			} else if d.Slot.Valid() {
+				return false, final{fmt.Errorf("%[1]s serves slot %[2]d, but a restored shard says that it belongs to %[3]s, so each may have commits that the other lacks. "+
+					"Such slots were left as they are. To keep the rows of %[1]s, put back the store that the last restore replaced. "+
+					"To DELETE them, restart %[1]s with its next KEELWRIGHT_STORE_GENERATION. Then run this again", m.name(d.Server), d.Slot, m.name(d.Latest))}
+			}
 			if task, has = s.Tidy(); !has {
 				m.Report("every slot of %s has one owner", m.Service)
 				return true, nil
@@ -158,7 +174,7 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 		case int(task.Owner) != task.Shard:
 			m.Report("%s had given %v to %s", name, task.Range, m.name(int(task.Owner)))
 		case s[task.Shard].Entries[task.First].Generation < task.Generation:
-			m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without those rows and keys", name, task.Range)
+			m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without some or all of their rows and keys", name, task.Range)
 		default:
 			m.Report("%s serves %v again", name, task.Range)
 		}

@@ -187,13 +187,18 @@ func holdAndMove(t *testing.T, newBranch func(*testing.T) branch) {
 		branch.server.Kill()
 		check(branch.server.Start())
 	}
+	b.moveWhileHeld(&slow)
+	b.audit(customer + "/held")
+}
 
+// moveWhileHeld moves the last slot, and lets the slow part be applied once the mover has had to wait for it.
+func (b *bank) moveWhileHeld(slow *atomic.Pointer[keelwright.ID]) {
 	ctx, cancel := context.WithCancel(b.ctx())
 	defer cancel()
 	m, release := b.mover(), sync.OnceFunc(func() { slow.Store(nil) })
 	m.Report = func(format string, args ...any) {
 		if moved := strings.HasPrefix(format, "moved"); moved && slow.Load() != nil {
-			t.Error("the slot moved while a part held it")
+			b.Error("the slot moved while a part held it")
 			release()
 		} else if moved {
 			cancel()
@@ -203,7 +208,6 @@ func holdAndMove(t *testing.T, newBranch func(*testing.T) branch) {
 	}
 	b.wantError(m.Spread(ctx, 2), "run the command again")
 	check(b.mover().Repair(b.ctx(), 2)) // which deletes the source's rows
-	b.audit(customer + "/held")
 }
 
 func TestARestoredShardCannotServeASlotThatItGaveUp(t *testing.T) {
