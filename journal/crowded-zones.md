@@ -42,3 +42,20 @@ A timeline in tenths of a second showed four things.
 - **A return cost as much as a death:** 148 ms against 150. Four hundred handshakes came at once, and then the clients moved back one by one. Crowded services that have a majority now return over 1.5 s, and the clients together after 2 s.
 - **A busy client took 40 ms to notice the death,** of which 16 allowed for a hold that never applies to it.
 - **One client of eight could stay at the second coordinator for seconds,** going by its usual wait at the first, which it hardly sampled any more. It now goes by the latest too.
+
+With all four, and the other savings of that time, the second of the death had a p99 of 75 ms and that of the return 29. They were not timed apart. What is left is the 25 ms until the death is noticed, and the work that is done twice on a full machine.
+
+## The acceptor's own process
+
+These were tried again on a later build. Its controls had a p99 of 19.8 and 21.0 ms. The host took 4 to 10 s of CPU from each pair of runs, but under 1 s from those marked *, which had no such control.
+
+| option | p99, ms | CPU, µs |
+| --- | --: | --: |
+| `nice -10` | 23.3 | 795 |
+| a time slice of 100 µs | 21.6, 18.9 | 772, 785 |
+| polling twice as often, at acceptors and clients | 20.3 | 799 |
+| `GOMAXPROCS=8` | 20.1, 15.7* | 786, 804 |
+| 400 MiB between collections | 28.5, 16.1* | 778, 796 |
+| two shards of the link for services, not four | 25.7 | 650 |
+
+None was kept: the host mattered more than any. Two shards took a sixth less CPU in all, far more than their fewer batches explain, which is worth a look.
