@@ -3,7 +3,7 @@
 **Problem.** The number of processes broke a cluster long before its rate did. The target is 12,000 service processes and 4,000 clients, with 4,000 names. At `28b0bb78`, with 4,000 endpoints on real
 sockets, a sweep stopped each acceptor for 57 ms in every second, and a restarted acceptor needed 14 s and 8 s of CPU to regain its sessions.
 
-**In virtual time, 16,000 endpoints now keep P4 after a blackout, and a restart fails no booking. The stall is about at its bound of 2 ms. `scenarios/fleet.toml` at its full rate is missed by far on one machine.**
+**In virtual time, 16,000 endpoints now keep P4 after a blackout, and a restart fails no booking. The stall is 2.2 ms, against a bound of 2. `scenarios/fleet.toml` at its full rate is missed by far on one machine.**
 
 ## The harness
 
@@ -64,7 +64,8 @@ With 4,000 names of three replicas, an idle tick still took 4.2 ms, for pruning 
 A prototype that showed every service's counts only at the sweep saved 13% of the packets, but finds a copy of a store up to a second later, and failed `TestACopyIsNotServedBesideItsOriginal`.
 For the same reason a count is still taken in at once. Sending a service's parts to one replica for 4 ms at a time saved 11% of the packets in a prototype, and was not built.
 
-An idle acceptor's link takes 0.008, 0.066 and 0.28 of a core for 400, 4,000 and 16,000 endpoints, and its state machine 0.002, 0.015 and 0.04.
+An idle acceptor's link takes 0.008, 0.066 and 0.28 of a core for 400, 4,000 and 16,000 endpoints, and its state machine 0.002, 0.015 and 0.04. Those runs ended before any epoch had closed.
+From then on each service is sent its floors once a second, and 16,000 endpoints take 0.59 and 0.07. In that run, with real shards, a second's longest tick under load was 2.2 ms at the median and 3.4 at most, and the p99 7.5 ms.
 
 ## Catching up
 
