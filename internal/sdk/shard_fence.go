@@ -40,7 +40,7 @@ type sharedSlot struct {
 	record shard.Record
 }
 
-// newSharding returns nil for a service that is not a shard. It raises the configuration's generation to that of the sharding.
+// newSharding returns nil for a service that is not a shard.
 func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
 	since, err := givenOrSet(cfg.ShardedSince, shardedVariable)
 	if err != nil || since == 0 && !slices.ContainsFunc(names, func(name string) bool { return shard.Service(name) != name }) {
@@ -52,7 +52,6 @@ func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
 	case cfg.Shards == nil || cfg.Work == nil:
 		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", ErrInvalid)
 	}
-	cfg.Generation = max(cfg.Generation, since)
 	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1)}, nil
 }
 
