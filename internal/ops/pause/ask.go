@@ -185,38 +185,41 @@ func (o *operator) awaited() (all []protocol.AcceptorID) {
 	return all
 }
 
-// askStores waits until each store has answered, and if it must be empty, has said that it is.
+// askStores waits until each store has answered, and if it must be empty, has said that it is. An acceptor that is cut off may
+// relay to a process whose store has been superseded, so that takes an answer through a majority of each group.
 func (o *operator) askStores(ctx context.Context, empty bool) error {
-	awaited, sent := map[string]error{}, 0
+	type question struct {
+		store string
+		via   protocol.AcceptorID
+	}
+	awaited, answered, sent := map[string]error{}, map[question]bool{}, 0
 	for name := range o.stores {
-		awaited[name] = errors.New("does not answer")
+		awaited[name] = errSilent
 	}
 	if o.ask(ctx, func(tag uint64) func(time.Duration) {
 		sent++
-		names, turn := slices.Collect(maps.Keys(awaited)), sent
+		names, answered, turn := slices.Collect(maps.Keys(awaited)), maps.Clone(answered), sent
 		return func(time.Duration) {
-			for i, relays := 0, o.link.reachable(); i < len(names) && len(relays) > 0; i++ {
-				o.link.Send(relays[turn%len(relays)], protocol.Request{Tag: tag, Service: names[i], Affinity: uint16(turn)})
+			for _, via := range o.link.reachable() {
+				for _, name := range names {
+					if !answered[question{name, via}] {
+						o.link.Send(via, protocol.Request{Tag: tag, Service: name, Affinity: uint16(turn)})
+					}
+				}
 			}
 		}
 	}, func(a answer) {
 		if awaited[a.Service] == nil {
 			return
 		}
-		switch r, err := steps.DecodeReply(a.Body); {
-		case a.Why != nil:
-			awaited[a.Service] = errors.New("is not connected, so its store cannot be checked: start it")
-		case err != nil:
-			awaited[a.Service] = err
-		case r.Failure != nil && r.Failure.Cause == protocol.Invalid:
-			awaited[a.Service] = errors.New("is of a release that cannot pause: upgrade it")
-		case r.Failure != nil:
-			awaited[a.Service] = fmt.Errorf("cannot read its store: %s", printable.String(r.Failure.Reason))
-		case r.Found && empty:
-			var id keelwright.ID
-			copy(id[:], r.Value)
-			awaited[a.Service] = fmt.Errorf("still holds a part: see `keelwright tx %s`", id)
-		default:
+		if err := objection(a, empty); err != nil {
+			if a.Why == nil || awaited[a.Service] == errSilent { // the service's own word explains more
+				awaited[a.Service] = err
+			}
+			return
+		}
+		answered[question{a.Service, a.from}] = true
+		if _, tooFew := o.lacksMajority(func(via protocol.AcceptorID) bool { return answered[question{a.Service, via}] }); !tooFew {
 			delete(awaited, a.Service)
 		}
 	}, func() bool { return len(awaited) == 0 }) {
@@ -224,4 +227,25 @@ func (o *operator) askStores(ctx context.Context, empty bool) error {
 	}
 	name := slices.Min(slices.Collect(maps.Keys(awaited)))
 	return fmt.Errorf("the service %s %w", name, awaited[name])
+}
+
+var errSilent = errors.New("does not answer through a majority of the acceptors")
+
+// objection says why a store's answer does not count, if it does not.
+func objection(a answer, empty bool) error {
+	switch r, err := steps.DecodeReply(a.Body); {
+	case a.Why != nil:
+		return errors.New("is not connected, so its store cannot be checked: start it")
+	case err != nil:
+		return err
+	case r.Failure != nil && r.Failure.Cause == protocol.Invalid:
+		return errors.New("is of a release that cannot pause: upgrade it")
+	case r.Failure != nil:
+		return fmt.Errorf("cannot read its store: %s", printable.String(r.Failure.Reason))
+	case r.Found && empty:
+		var id keelwright.ID
+		copy(id[:], r.Value)
+		return fmt.Errorf("still holds a part: see `keelwright tx %s`", id)
+	}
+	return nil
 }

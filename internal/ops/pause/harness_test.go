@@ -196,11 +196,12 @@ func turnedAway(err error) bool {
 	return isRefused && refused.Cause == keelwright.CauseBusy || isAborted && aborted.Cause == keelwright.CauseBusy
 }
 
-// cutOff returns a context for a process whose packets to an acceptor are lost while isCut says so.
+// cutOff returns a context for a process whose packets to an acceptor are lost while isCut says so. It has no TCP,
+// over which an acceptor that dials it would have an unknown port.
 func (b *bank) cutOff(isCut func(acceptor int) bool) context.Context {
 	return transport.WithEnv(b.ctx, transport.Env{Intercept: func(w transport.PacketWriter) transport.PacketWriter {
 		return lossy{w, func(p transport.Packet) bool {
-			return isCut(slices.IndexFunc(b.admin.Acceptors, func(a config.Acceptor) bool { return netip.MustParseAddrPort(a.Address) == transport.Plain(p.Addr) }))
+			return p.Addr != transport.Plain(p.Addr) || isCut(slices.IndexFunc(b.admin.Acceptors, func(a config.Acceptor) bool { return netip.MustParseAddrPort(a.Address) == transport.Plain(p.Addr) }))
 		}}
 	}})
 }

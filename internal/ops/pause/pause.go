@@ -4,7 +4,7 @@
 // release. Instead the pause is checked, before the operator's function and after it:
 //
 //  1. Each acceptor that answers gives a stamp, which changes if it accepts a commit for the services, or may have missed one.
-//  2. Each store is then seen to hold no part. Any replica can tell, since they share the store.
+//  2. Each store is then seen to hold no part. Any replica can tell, unless it has been superseded, so it is asked through a majority of each group.
 //  3. A majority of each group then still has the stamps of step 1.
 //
 // The second check compares with the same stamps. Take a transaction that ever commits. If an acceptor had accepted that by
