@@ -14,7 +14,7 @@ import (
 // An aging store has no receipts once it is old, as after the cluster's retention. A real one takes minutes to drop them.
 type aging struct {
 	*embedded.DB
-	old atomic.Bool
+	old *atomic.Bool
 }
 
 func (a *aging) Confirm(ctx context.Context, part keelwright.Part) error {
@@ -29,25 +29,36 @@ func TestARetryIsAnsweredAfterTheAcceptorsHaveForgottenTheOutcome(t *testing.T) 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	dir := t.TempDir()
-	c := must(localcluster.Start(ctx, localcluster.Config{Binary: must(localcluster.Build(dir)), Dir: dir + "/cluster", Services: []string{"yard"}, Retention: time.Second}))
+	c := must(localcluster.Start(ctx, localcluster.Config{Binary: must(localcluster.Build(dir)), Dir: dir + "/cluster", Services: []string{"yard", "vessel"}, Retention: time.Second}))
 	defer c.Stop()
-	db := must(embedded.Open(dir+"/yard", counter))
-	defer db.Close()
-	store := &aging{DB: db}
-	service := must(keelwright.Start(ctx, c.Service("yard"), store))
-	defer service.Close()
-	check(c.Await(ctx, "yard"))
+	var old atomic.Bool
+	for _, name := range []string{"yard", "vessel"} {
+		db := must(embedded.Open(dir+"/"+name, counter))
+		defer db.Close()
+		defer must(keelwright.Start(ctx, c.Service(name), &aging{db, &old})).Close()
+		check(c.Await(ctx, name))
+	}
 	client := must(keelwright.Dial(ctx, c.Client()))
 	defer client.Close()
 
 	ops := []keelwright.Op{{Service: "yard", Payload: []byte("slot")}}
 	first := must(client.Exec(ctx, ops, keelwright.Key("yard", "order-1")))
+	run := func() (keelwright.Result, error) {
+		return client.Run(ctx, func(ctx context.Context) error {
+			_, err := keelwright.Step(ctx, "vessel", []byte("slot"))
+			return err
+		}, keelwright.Key("yard", "order-2"), keelwright.ReadYourWrites())
+	}
+	ran := must(run())
 	for must(client.Lookup(ctx, first.ID)) != keelwright.Expired {
 		time.Sleep(200 * time.Millisecond)
 	}
-	store.old.Store(true)
+	old.Store(true)
 	if again, err := client.Exec(ctx, ops, keelwright.Key("yard", "order-1")); err != nil || !again.Repeated || again.ID != first.ID || string(again.Values["yard"]) != "1" {
 		t.Errorf("Exec = %+v, %v, want a repeat of %+v", again, err, first)
+	}
+	if again, err := run(); err != nil || !again.Repeated || again.ID != ran.ID {
+		t.Errorf("Run = %+v, %v, want a repeat of %+v", again, err, ran)
 	}
 	if fetched, err := client.Await(ctx, first.ID, "yard"); err != nil || string(fetched.Values["yard"]) != "1" {
 		t.Errorf("Await = %+v, %v, want %+v", fetched, err, first)

@@ -113,7 +113,7 @@ func (h *Host) answerApplied(q *steps.Query) {
 	defer cancel()
 	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, q.Part) })
 	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
-	if forgotten := errors.Is(err, ErrForgotten); (err == nil || forgotten) && q.Kind == steps.Fetch && h.store != nil {
+	if forgotten := errors.Is(err, ErrForgotten); (err == nil && q.Kind == steps.Fetch || forgotten) && h.store != nil {
 		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
 			return h.store.Claim(ctx, work, resultKey(q.Part), nil)
 		})

@@ -32,6 +32,7 @@ const (
 	flagFirst
 
 	flagNoResult = flagFailed // which no instruction has
+	flagLasting  = flagFatal  // likewise. An earlier release passes over it
 )
 
 // ErrMalformed means that bytes are not what they should be the encoding of.
@@ -119,7 +120,7 @@ func DecodeReply(b []byte) (Reply, error) {
 // Encode returns the instruction's bytes.
 func (in Instruction) Encode() []byte {
 	b := appendSlot(make([]byte, 0, 35+len(in.Key)+len(in.Record)+len(in.Payload)), in.Slot)
-	b = append(b, flag(flagWhole, in.Whole)|flag(flagOpening, in.Opening != 0)|flag(flagKey, in.Key != "")|flag(flagNoResult, in.NoResult))
+	b = append(b, flag(flagWhole, in.Whole)|flag(flagOpening, in.Opening != 0)|flag(flagKey, in.Key != "")|flag(flagNoResult, in.NoResult)|flag(flagLasting, in.Lasting))
 	if in.Opening != 0 {
 		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(append(b, in.Name[:]...), uint64(in.Opening)), uint64(in.Calls))
 	}
@@ -133,7 +134,7 @@ func (in Instruction) Encode() []byte {
 func DecodeInstruction(b []byte) (Instruction, error) {
 	d := decoder{rest: b}
 	slot, flags := d.slot(), d.byte()
-	in := Instruction{Whole: flags&flagWhole != 0, Slot: slot, NoResult: flags&flagNoResult != 0}
+	in := Instruction{Whole: flags&flagWhole != 0, Slot: slot, NoResult: flags&flagNoResult != 0, Lasting: flags&flagLasting != 0}
 	if flags&flagOpening != 0 {
 		in.Name, in.Opening, in.Calls = Name(d.fixed(16)), Opening(d.uint64()), d.count()
 	}

@@ -56,6 +56,13 @@ func (d *Draft) SetKey(service, key string, record Record) {
 	d.instructions[i].Key, d.instructions[i].Record = key, record.Encode()
 }
 
+// MakeLasting lets a repeat read its writes for as long as its key is kept.
+func (d *Draft) MakeLasting() {
+	for i := range d.instructions {
+		d.instructions[i].Lasting = true
+	}
+}
+
 // Operations returns what goes in a [protocol.Submit], or why the draft cannot be a transaction.
 func (d *Draft) Operations() ([]protocol.Op, []protocol.Replica, error) {
 	ops := make([]protocol.Op, len(d.services))

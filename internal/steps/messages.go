@@ -73,6 +73,9 @@ type Instruction struct {
 	Slot     shard.Slot // of the caller's key for that, if it gave one
 	NoResult bool       // the result need not be kept
 
+	// Lasting has a service that keeps no result keep an empty one, which shows for as long as a key that its part was applied.
+	Lasting bool
+
 	// Key, if not empty, was reserved in the work. The service keeps the id and the Record under it.
 	Key    string
 	Record []byte
