@@ -154,3 +154,25 @@ func TestACommitThatOnlyAClosingChoseIsSavedByTheOthersFirst(t *testing.T) {
 		}
 	}
 }
+
+// The service dies with commits that no mark covers, in epochs that are no longer in memory, and the members' links keep breaking.
+func TestListsThatAreEntrustedAgainAndAgainDoNotMultiply(t *testing.T) {
+	t.Parallel()
+	const commits = 6
+	c := newContest(1, 1)
+	n := c.serveVolume(volume{}, 0)
+	c.heal()
+	c.run(time.Second)
+	c.remove(n)
+	c.commitFor(commits, 1, n.volume, nil)
+	for range 6 {
+		c.restart(c.acceptors[0])
+		c.isolate(c.acceptors[1])
+		c.runReaching(10*time.Second, nil)
+	}
+	for i, a := range c.acceptors {
+		if parts, _ := c.listedBy(a); len(parts) != commits {
+			t.Errorf("acceptor %d lists %d commits of %d", i, len(parts), commits)
+		}
+	}
+}

@@ -109,7 +109,7 @@ var identityBugs = []bug{
 		{protocol, "s.complete && len(s.doubts) == 0", "s.complete"},
 	}},
 	{"commits-not-inherited", "Neither a successor nor a new disk is given the commits that no mark covers.", []edit{
-		{protocol, "bd.inherit(record)", "_ = record"},
+		{protocol, "bd.inherit(m.Commits)", "bd.inherit(nil)"},
 	}},
 	{"retired-before-the-receipt", "A group retires before its successor has saved the record of the stores.", []edit{
 		{protocol, "|| !hasStores {", "|| !hasStores && false {"},

@@ -63,9 +63,7 @@ func (bd *binder) entrustRecords(to *session, records []protocol.Request, last p
 func (bd *binder) onEntrust(from *session, m protocol.Entrust) {
 	bd.onPassedBindings(protocol.Bindings{All: m.Bindings})
 	bd.onPassedMarks(protocol.Marks{All: m.Marks})
-	for _, record := range m.Commits {
-		bd.inherit(record)
-	}
+	bd.inherit(m.Commits)
 	if m.Position > 0 {
 		if from.asksToCover == nil {
 			from.asksToCover = map[string]coverRequest{}
@@ -85,11 +83,24 @@ func (bd *binder) onEntrusted(from *session, m protocol.Entrusted) {
 	}
 }
 
-func (bd *binder) inherit(record protocol.Request) {
-	isNews := func(id protocol.ID) bool { return bd.notePassedOn(protocol.Part{ID: id, Service: record.Service}) }
-	for _, news := range identity.CommitsIn(record).Select(0, isNews).Records(record.Service) {
-		bd.writeCommits(news)
-		bd.commitsOf(record.Service).Inherited = bd.log.written
+// inherit leaves out what we list already. Members whose lists are overdue send them to each other again in every session.
+func (bd *binder) inherit(records []protocol.Request) {
+	var listed map[protocol.ID]bool
+	for i, record := range records {
+		if i == 0 || record.Service != records[i-1].Service {
+			listed = map[protocol.ID]bool{}
+			for id := range bd.commitsOf(record.Service).All() {
+				listed[id] = true
+			}
+		}
+		isNews := func(id protocol.ID) (news bool) {
+			news, listed[id] = !listed[id] && bd.notePassedOn(protocol.Part{ID: id, Service: record.Service}), true
+			return news
+		}
+		for _, news := range identity.CommitsIn(record).Select(0, isNews).Records(record.Service) {
+			bd.writeCommits(news)
+			bd.commitsOf(record.Service).Inherited = bd.log.written
+		}
 	}
 }
 
