@@ -160,7 +160,7 @@ func TestAnInventedPartKeepsNoKeyWaiting(t *testing.T) {
 	epoch, others := k.part.ID.Epoch, (&protocol.Submit{Ops: []protocol.Op{{Service: "yard"}}}).Roster()
 	for _, a := range k.acceptors {
 		show := func(roster protocol.Roster, e protocol.Epoch) {
-			k.hand(k.voter, a, protocol.Show{Part: protocol.Part{ID: roster.ID(e), Service: "vessel"}, Roster: roster})
+			k.hand(k.voter, a, protocol.Show{Part: protocol.Part{ID: roster.ID(e), Service: "vessel"}, Roster: roster, Board: 1 << 20})
 		}
 		show(others, epoch)
 		show(vesselAlone, protocol.Epoch{Series: epoch.Series, Number: 1 << 20})

@@ -118,6 +118,7 @@ type (
 	Show struct {
 		Part
 		Roster Roster // which proves that the service takes part
+		Board  uint32 // the latest version whose writers' marks have all been found in that store
 	}
 
 	// Shown answers a Show, once the part is listed on disk or its outcome is known.

@@ -17,4 +17,13 @@ var shownBugs = []bug{
 	{"shown-across-a-failover", "A vote that waits to be shown is sent after a failover, before the check.", []edit{
 		{protocol, "\t\tp.withdrawShowings()\n", ""},
 	}},
+	{"shown-past-a-successor", "An acceptor that missed a takeover lists a part for a process that has not found its successor's mark.", []edit{
+		{protocol, " || m.Board < max(s.newcomerIn, 1) {", " {"},
+	}},
+	{"vetoed-doubt-forgotten", "A part that the store may have lost is forgotten once it has been vetoed for long.", []edit{
+		{protocol, " && !p.doubts(s) {", " {"},
+	}},
+	{"earlier-generation-covers", "A process from before an operator's word covers a later commit.", []edit{
+		{protocol, "return m.Generation > generation && m.State >= protocol.Serving", "return false"},
+	}},
 }

@@ -18,10 +18,11 @@ var showRate = flow.Rate{Burst: 1 << 16, Interval: 15 * time.Microsecond}
 const maxListed = 1 << 18
 
 // onShow lists a part before its vote is sent; see participant/shown.go. A process that has been superseded gets no answer,
-// since its successor may have had our list already. Whoever gets none asks again.
+// since its successor may have had our list already. We may have missed that news, so nor does one that has yet to find the
+// mark of anybody who has begun to serve. Whoever gets none asks again.
 func (bd *binder) onShow(s *session, m protocol.Show) {
 	ledger := bd.underWay.ledger
-	if !s.mayVote() || !s.has(m.Service) || s.account.shows.Left(bd.now, showRate) <= 0 || len(bd.log.unsynced) >= maxUnsynced/2 {
+	if !s.mayVote() || !s.has(m.Service) || s.account.shows.Left(bd.now, showRate) <= 0 || len(bd.log.unsynced) >= maxUnsynced/2 || m.Board < max(s.newcomerIn, 1) {
 		return
 	}
 	s.account.shows.Spend(bd.now, showRate, 1)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
@@ -45,6 +46,9 @@ func (p *Participant) unshown(part protocol.Part, roster protocol.Roster, local 
 	if sh == nil {
 		sh = &showing{part: part, roster: roster, group: p.Answering(part.ID.Epoch.Series)}
 		p.showing[part], p.inOrder = sh, append(p.inOrder, sh)
+		if s := p.sharing; !s.hasShown {
+			s.hasShown, s.changed = true, true
+		}
 		p.show(sh)
 	}
 	if sh.ends = p.Now + shownFor; sh.done {
@@ -59,10 +63,38 @@ func (p *Participant) show(sh *showing) {
 		switch board := p.sharing.boards[a]; {
 		case sh.done, a.Group() != sh.group, sh.by.Has(a.Member()), board.Version == 0:
 		case board.Lists:
-			p.Send(a, protocol.Show{Part: sh.part, Roster: sh.roster})
+			p.Send(a, protocol.Show{Part: sh.part, Roster: sh.roster, Board: p.sharing.vetted[a]})
 		default: // an earlier release keeps no list
 			p.onShown(a, sh.part)
 		}
+	}
+}
+
+// vetBoard takes note of an acceptor's board if our store has the mark of everybody who has served there. Any other may have
+// taken our place and had that acceptor's list, though it has not heard that we are superseded.
+func (s *sharing) vetBoard(a protocol.AcceptorID) (advanced bool) {
+	unknown := func(m protocol.StoreMark) bool {
+		w := s.others[m.Writer]
+		return m.State >= protocol.Serving && m.Writer != s.own.Writer && (w == nil || !w.harmless)
+	}
+	board := s.boards[a]
+	if advanced = board.Version > s.vetted[a] && !slices.ContainsFunc(board.Marks, unknown); advanced {
+		s.vetted[a] = board.Version
+	}
+	return advanced
+}
+
+// vetBoards follows a merging of the boards.
+func (p *Participant) vetBoards(writers []*writer, view identity.View) {
+	for _, w := range writers {
+		w.harmless = w.Sought > 0 && !w.Lacked || w.State >= protocol.Serving && !view.Requires(&w.Peer)
+	}
+	advanced := false
+	for _, a := range p.Online {
+		advanced = p.sharing.vetBoard(a) || advanced
+	}
+	if advanced {
+		p.showAgain()
 	}
 }
 
