@@ -56,3 +56,40 @@ In the last, only the calls of Flask's own server had a median of several second
 
 The share that commits is still low on a busy machine: about a third, even between faults, on eight cores at a load average of over 100.
 Most calls are refused for want of room, so by Little's law a part then keeps its connection for about 200 ms. It has not been measured on a quiet machine.
+
+## Where the last late answers came from
+
+Every late answer was that of a server with a bound on its threads, or with one thread that accepts. gunicorn has 64 and gets 50 to 70 calls a second, so it falls behind as soon as the mean call takes about a second.
+A request then waits in its queue, where no library sees it. So the rule is that **no call may wait long for something that is known to be hopeless.** Five waits broke it.
+
+| a call waited | now |
+| --- | --- |
+| half a second or more for a busy service's refusal | Once a service keeps refusing, the agent keeps a window for it, and refuses the excess itself. |
+| two seconds for a lost agent, each call afresh | The two seconds count from the loss. |
+| its whole time limit for an unreachable service to look up its key | Four wait, and the rest are told *unknown* at once. |
+| two seconds in the client's queue for hot rows, for 20 s after the conflicts had stopped | That bound rose only by rounds of commits. A whole wait with no conflict now loosens it. |
+| two seconds more for an agent that had been paused for four | The two seconds count from its last word. |
+
+These are single runs on four cores of a busy machine, which can commit about a quarter of the load. Each row includes those above it.
+
+| | scenario and seed | late answers | committed |
+| --- | --- | --: | --: |
+| before | `heedless`, 360480244 | 5 | 1,051 |
+| [a cheaper loan](lending-a-connection.md#a-second-cut) | | 8 | 716 |
+| the window | | 0 | 618 |
+| a larger window for a transaction that has begun | | 0 | 792 |
+| the same | `applications`, 2766971036 | 0 | 2,442 |
+| the same | `one-python-process`, 1193889657 | 2 | 2,293 |
+| the same | `agents`, 1817743743 | 75 | 2,749 |
+| the second and third rows of the first table, and a key looked up before a refusal | | 33 | 3,386 |
+| its fourth | | 11 | 3,335 |
+| its fifth | | 0 | 3,631 |
+
+The machine's load average rose from 40 to 90 during the first three, so their commits cannot be compared. In `applications` the slowest lock took 4.96 s, of the 5 allowed.
+
+**Wrong guesses.** We expected the cheaper loan to be enough. At half the rate, in a private build, the scenario still failed. We also first answered an excess `exec` with a key by *unknown*, to save the lookup.
+Its callers then tried four more times, which added a sixth to all calls.
+
+**Not built.** A limit on loans by how slowly the application answers would throttle one whose event loop is busy for its own reasons. A window on all of `run` would hold back work that never touches the busy service.
+
+**Still open.** Only about a seventh of the calls commit on those cores, and a quarter between faults. A refusal by a service is still dear: in 12 s one server made 116 commits, beside 373 vetoes and 346 lookups of keys.

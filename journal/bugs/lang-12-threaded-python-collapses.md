@@ -1,7 +1,8 @@
 # lang-12. Threaded Python collapses under load when it has several cores
 
-**Partly open.** One threaded process under Flask's own server still falls behind on several cores. No answer is wrong, and the agent frees its locks in time.
-The supported way is a production server with a process for each core. The audit's late answers under gunicorn [had other causes](../overload-through-the-agent.md), which are fixed.
+**Partly open.** One threaded process under Flask's own server can still fall behind on several cores. No answer is wrong, and the agent frees its locks in time.
+The supported way is a production server. The audit's late answers under gunicorn came from [five waits that kept its threads](../overload-through-the-agent.md#where-the-last-late-answers-came-from), which are fixed.
+`libraries-one-python-process` had two late answers after the first of those fixes, and has not been run since.
 
 **How it showed.** It is the audit's finding 23. At its share of 400 bookings a second, the Flask application commits everything on one core, and much less on several.
 
