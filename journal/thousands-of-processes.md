@@ -3,7 +3,7 @@
 **Problem.** The number of processes broke a cluster long before its rate did. The target is 12,000 service processes and 4,000 clients, with 4,000 names. At `28b0bb78`, with 4,000 endpoints on real
 sockets, a sweep stopped each acceptor for 57 ms in every second, and a restarted acceptor needed 14 s and 8 s of CPU to regain its sessions.
 
-**In virtual time, 16,000 endpoints now keep P4 after a blackout, and a restart fails no booking. The stall is 2.2 ms, against a bound of 2. `scenarios/fleet.toml` at its full rate is missed by far on one machine.**
+**In virtual time, 16,000 endpoints now keep P4 after a blackout, and a restart fails no booking. The stall is 2.2 ms, against a bound of 2. `scenarios/fleet.toml` is missed on one machine, where it breaks P4 even at 4,000 a second.**
 
 ## The harness
 
@@ -79,6 +79,9 @@ Most bookings need one of the zone's services, which take that second to start.
 
 - **`scenarios/fleet.toml` needs more than 32 cores.** In a shortened copy, at `6b5bc779` as before it, all the cores were busy, about four bookings in five failed before any fault, and P4 was broken by 5 to 7 s.
   On four crowded cores, a part cost an endpoint that cannot batch about 280 µs. All 4,000 endpoints did not start on four cores within a minute.
+- **At 4,000 a second it recovers more slowly than before.** Those runs kept about 25 of the 32 cores busy, with a p99 of 31 to 41 ms before any fault. In three each, a blackout settled after 7.8 to 9.4 s at `8e394f71`, and 5.4 to 7.1
+  at `b1bb3c70`. Both failed bookings when one acceptor returned. The cause is not known, and much else lies between those commits. One suspect is the fallback to TCP: with 1,000 endpoints a blackout opened hundreds of
+  connections, and 197 sessions of that run began on TCP and then moved, at two handshakes each. Another is that starved dialers now keep their places for longer.
 - **Packets.** In virtual time that fleet's p99 is 9.7 ms at 30,000 a second, but each of three acceptors' links takes 3.1 of its 4 threads, so a restart failed 5% of the bookings. At 20,000 it fails none.
 - **A quick release.** When the fleet of 16,000 doubled within eight seconds, every process got in, but 39% of those seconds' bookings were refused as busy. Each newcomer has every replica sent a whole board.
 - **4,000 names.** The longest part of a checkpoint took 15 and 23 ms under load. We suspect the copying of commits that no mark covers yet, and did not confirm it.
