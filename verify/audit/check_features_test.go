@@ -85,3 +85,24 @@ func TestAWordExcusesOnlyThePartThatWasLost(t *testing.T) {
 		expectViolations(t, events, s, want)
 	}
 }
+
+func TestAServiceMayBeCalledUnreachableFromItsLossUntilItStops(t *testing.T) {
+	const refusal = "0 a0 joined; 10 c begun; 11 c told refused since=10 wait=8;"
+	for rest, broken := range map[string]bool{
+		"":                                      true,
+		"10.5 s store-lost; 11.6 s turned-away": false,
+		"10.5 s store-lost":                     true,
+		"10.5 s store-lost; 12.6 s turned-away": true,
+		"10.5 z store-lost; 11.6 z turned-away": true,
+		"11.1 s store-lost; 11.6 s turned-away": true,
+		"8.5 s store-lost; 9.6 s turned-away":   true,
+	} {
+		events := parse(t, refusal+rest)
+		for i := range events {
+			events[i].Service = "s"
+		}
+		if breaks(events, settings{}, stallsCostTime) != broken {
+			t.Errorf("%q was misjudged", rest)
+		}
+	}
+}
