@@ -43,6 +43,11 @@ func TestACardIsChargedOnceForEachBookingWhoeverIsKilledWherever(t *testing.T) {
 		s.place(t.Context(), o)
 		s.check(o, "with no fault", false)
 	}
+
+	// Captures that the processor will never accept must not keep later cards from being charged.
+	s.count("checkout", `INSERT INTO payments (ref, request, outcome) SELECT 'lapsed-' || n, '', 'capture' FROM generate_series(1, 150) AS n RETURNING 1`)
+	s.place(t.Context(), &cardOrder{ref: "last", query: "card=good&limit=999&sailing=1"})
+	s.eventually("the last card is charged", func() bool { return s.processor.payment("last").captured > 0 })
 }
 
 // A shop is the checkout, the vessel service and a card processor.

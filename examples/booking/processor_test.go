@@ -3,6 +3,7 @@ package booking_test
 import (
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -24,7 +25,7 @@ func (p *processor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer p.mu.Unlock()
 	pay, amount := p.payments[r.FormValue("ref")], get(strconv.ParseInt(r.FormValue("amount"), 10, 64))
 	switch action := r.URL.Path; {
-	case action == "/authorize" && (pay.voided || r.FormValue("card") == "expired"):
+	case action == "/authorize" && (pay.voided || r.FormValue("card") == "expired"), strings.HasPrefix(r.FormValue("ref"), "lapsed-"):
 		w.WriteHeader(http.StatusPaymentRequired)
 	case action == "/authorize":
 		pay.authorized = amount

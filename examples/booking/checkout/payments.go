@@ -53,14 +53,15 @@ func (c checkout) settleForever(ctx context.Context, abandonAfter time.Duration)
 	}
 }
 
-// due voids the payments that were left open for too long, and returns the oldest that are decided and not settled.
+// due voids the payments that were left open for too long, and returns some that are decided and not settled.
+// Those that keep failing come last, or they would hold up all the others.
 func (c checkout) due(ctx context.Context, abandonAfter time.Duration) (due []payment, err error) {
 	_, err = c.db.ExecContext(ctx, `UPDATE payments SET outcome = 'void' WHERE ref IN (SELECT ref FROM payments
 		WHERE NOT settled AND outcome = 'open' AND begun_at < now() - make_interval(secs => $1) FOR UPDATE SKIP LOCKED)`, abandonAfter.Seconds())
 	if err != nil {
 		return nil, err
 	}
-	rows, err := c.db.QueryContext(ctx, `SELECT ref, outcome, price FROM payments WHERE NOT settled AND outcome <> 'open' ORDER BY begun_at LIMIT 100`)
+	rows, err := c.db.QueryContext(ctx, `SELECT ref, outcome, price FROM payments WHERE NOT settled AND outcome <> 'open' ORDER BY failures, begun_at LIMIT 100`)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +81,7 @@ func (c checkout) settle(ctx context.Context, p payment) {
 		_, err = c.db.ExecContext(ctx, `UPDATE payments SET settled = true WHERE ref = $1`, p.ref)
 	}
 	if err != nil {
-		log.Printf("could not %s %s, and will try again: %v", p.outcome, p.ref, err)
+		_, uncounted := c.db.ExecContext(ctx, `UPDATE payments SET failures = failures + 1 WHERE ref = $1`, p.ref)
+		log.Printf("could not %s %s, and will try again: %v", p.outcome, p.ref, errors.Join(err, uncounted))
 	}
 }
