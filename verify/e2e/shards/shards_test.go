@@ -267,6 +267,9 @@ func TestAWrongCopyFunctionStopsTheMoveAndLosesNothing(t *testing.T) {
 		if all != 1200 || own != all {
 			t.Errorf("the shard of %s has %d invoices, and %d are that customer's", customer, all, own)
 		}
+		must(db.Exec(`UPDATE accounts SET owed = 1`))
+		_, err := db.Exec(`INSERT INTO accounts VALUES ($1, 0)`, customerIn(db == source))
+		b.wantError(err, "belongs to another shard")
 	}
 }
 
