@@ -137,6 +137,30 @@ func (c *Client) recall(ctx context.Context, p *plan, kept []byte) (commit, erro
 	return commit{}, &UnknownError{Err: err}
 }
 
+// askOtherShards takes the error of fetching results, and looks for each that is missing at its service's other shards.
+// Only the one that ran the operation has it.
+func (c *Client) askOtherShards(ctx context.Context, r Result, asked []sdk.Question, failure error) error {
+	if failure == nil || !r.ID.hasResults() {
+		return failure
+	}
+	for _, q := range asked {
+		for n, shards := 0, 1; r.Values[q.Service] == nil; n++ {
+			if n == shards || ctx.Err() != nil {
+				return failure
+			}
+			name, found := shard.Name(shard.Service(q.Service), n), Result{ID: r.ID, Values: map[string][]byte{}}
+			table, err := c.conn.ReadTable(ctx, name)
+			if err != nil {
+				continue
+			}
+			if shards = max(shards, table.Shards()); c.ask(ctx, found, []sdk.Question{{Service: name, Kind: steps.Fetch}}, true) == nil {
+				r.Values[q.Service] = found.Values[name]
+			}
+		}
+	}
+	return nil
+}
+
 // nameByService puts each shard's result under its service's name.
 func nameByService(values map[string][]byte, names []string) {
 	for _, name := range names {

@@ -48,6 +48,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [refusals](refusals.md): Only the client, which counts its copies, can know that a transaction was refused.
 - [groups](groups.md): Groups are added and retired with no second consensus.
 - [shards](shards.md): One service over many stores, and how slots move.
+- [search-of-shards](search-of-shards.md): A search of that design, and what passed beside its rules.
 - [steps](steps.md): Services do the work first, and an ordinary transaction then prepares it.
 - [splitting-the-core](splitting-the-core.md): The core is divided by what a mistake would cost.
 

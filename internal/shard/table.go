@@ -62,6 +62,14 @@ func DecodeTable(b []byte) (*Table, error) {
 	return t, nil
 }
 
+// Shards returns how many shards the service must have at least.
+func (t *Table) Shards() (n int) {
+	for _, e := range t.Entries[1:] {
+		n = max(n, int(e.Owner)+1)
+	}
+	return n
+}
+
 // Count returns how many slots have an entry of some kind.
 func (t *Table) Count(is func(Entry) bool) (n int) {
 	for _, e := range t.Entries[1:] {

@@ -87,3 +87,9 @@ type Record struct {
 	Whole    int // so many of them, the first, keep their own results
 	Values   map[string][]byte
 }
+
+// OnlyHasKey reports whether a shard took part only to keep the key, while another has its service's result.
+func (r Record) OnlyHasKey(name string) bool {
+	other, has := shard.Among(r.Services[:min(r.Whole, len(r.Services))], shard.Service(name))
+	return has && other != name
+}

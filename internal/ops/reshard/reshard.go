@@ -55,8 +55,8 @@ func (m *Mover) Survey(ctx context.Context, shards int) (s shard.Survey, errs []
 		}
 		asking.Wait()
 		for _, t := range s[from:] {
-			for slot := 1; t != nil && slot <= shard.Slots; slot++ {
-				shards = max(shards, int(t.Entries[slot].Owner)+1)
+			if t != nil {
+				shards = max(shards, t.Shards())
 			}
 		}
 	}

@@ -181,3 +181,15 @@ func TestARestoredEmbeddedShardTakesNoUpdateUntilItIsRepaired(t *testing.T) {
 	err = b.branches[0].(embeddedBranch).Update(b.ctx(), service, func(tx *embedded.Tx) error { return tx.Add(customerIn(true), 1) })
 	b.wantError(err, "keelwright shard repair")
 }
+
+func TestAwaitGivesAServicesResultWhicheverShardHasIt(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	check(b.mover().Spread(b.ctx(), 2))
+	c := b.dial("desk")
+	for _, deposit := range someDeposits(12, "awaited") { // the work and its key fall in every pair of shards
+		b.deposit(c, deposit)
+		if got, err := c.Await(b.ctx(), b.deposit(c, deposit).ID, service); err != nil || string(got.Values[service]) != deposit {
+			t.Errorf("deposit %s has the results %q, and the error %v", deposit, got.Values, err)
+		}
+	}
+}
