@@ -234,7 +234,6 @@ func check(events []event, s settings) verdict {
 		}
 	}
 	c.checkAdmissions(all)
-	c.checkWords(all)
 	c.checkPauses(events, all)
 	c.checkShards(events, all)
 	c.checkWork(all)

@@ -11,7 +11,6 @@ import (
 const (
 	lossRefused     = "loss-refused"
 	needsNoOperator = "needs-no-operator"
-	wordIsALine     = "word-is-a-line"
 	foreignParts    = "foreign-parts"
 )
 

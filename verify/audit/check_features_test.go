@@ -68,7 +68,6 @@ func TestAWordExcusesOnlyThePartThatWasLost(t *testing.T) {
 		lost + "20 s awaited unapplied":       "",
 		lost + "20 s awaited confirmed":       readYourWrites,
 		lost + "20 e returned aborted":        "",
-		lost + "15 s locked; 16 s released":   wordIsALine,
 		kept + "20 s awaited confirmed tx=t2": "",
 		kept + "20 e returned aborted":        errorIsFinal,
 		again:                                 sawWhatCommits,

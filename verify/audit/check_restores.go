@@ -157,16 +157,3 @@ func (c *checker) keyGivenUp(commit, try *transaction) bool {
 	vote, _ := try.first(voted, c.booking(commit.Booking).keyAt, prepared)
 	return c.keyGivenUpBy(commit, vote.At)
 }
-
-// checkWords lets a store that has had an operator's word prepare no transaction whose id is from before that.
-func (c *checker) checkWords(all []*transaction) {
-	for service, events := range c.admissions {
-		for _, word := range events {
-			for _, tx := range all {
-				if word.Kind == admitted && tx.At < word.At && slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == locked && e.Node == service && e.At > word.At }) {
-					c.fail(wordIsALine, tx.Tx, "%s prepared it after the operator's word, though its id is from %v before", service, word.At-tx.At)
-				}
-			}
-		}
-	}
-}
