@@ -134,3 +134,13 @@ func TestAWordCoversNothingMoreAtAnAcceptorThatHearsOfItLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordCoversTheLastEpochOfAnAcceptorThatIsAway(t *testing.T) {
+	t.Parallel()
+	c := newContest(1, 1)
+	n, before, _ := c.restore(c.acceptors[1:])
+	c.acceptors[0].logged(commitIn(0, before)) // a mark had covered it at the others
+	if c.pass(time.Second); !n.hasEveryKey() || c.stopsFor(n, before) {
+		t.Error("the store needs a second word for one loss")
+	}
+}

@@ -147,7 +147,11 @@ func (bd *binder) listCommits(s *session) {
 func (bd *binder) currentEpochs() (current []protocol.Epoch) {
 	live := bd.underWay.ledger.live
 	for _, s := range slices.Backward(live[max(0, len(live)-protocol.MaxGivenUp):]) {
-		current = append(current, protocol.Epoch{Series: s.ID, Number: s.Current})
+		e := protocol.Epoch{Series: s.ID, Number: s.Current}
+		if !bd.inherited(s.ID) && int(s.ID.Opener()) < bd.cfg.Size && !bd.peers.reachable(s.ID.Opener()) {
+			e.Number++ // an opener that is away leaves that epoch only when it hears of the word, and may still list its commits
+		}
+		current = append(current, e)
 	}
 	return current
 }
