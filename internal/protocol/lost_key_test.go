@@ -117,3 +117,21 @@ func TestAProcessFromBeforeAWordCoversNoLaterCommit(t *testing.T) {
 		t.Error("a mark that no store need have has covered the commit")
 	}
 }
+
+// A thief leaves a mark of a later generation, and supersedes nobody.
+func TestAMarkThatALaterGenerationHasPassedIsDrawnAgain(t *testing.T) {
+	t.Parallel()
+	c := newContest(1, 1)
+	n := c.serveVolume(volume{}, 0)
+	c.heal()
+	c.run(time.Second)
+	thief := &contestant{c: c, Machine: mute{}, who: n.who}
+	c.hand(thief, c.acceptors[0], protocol.Claim{Store: 1, Generation: 1, Confirmed: true})
+	c.hand(thief, c.acceptors[0], protocol.Post{Version: 1, Own: protocol.StoreMark{Writer: protocol.MarkSeries(2), Count: 1, State: protocol.Waived}})
+	c.isolate(thief)
+	c.commitFor(2, 1, n.volume, c.acceptors)
+	c.runReaching(10*time.Second, c.acceptors)
+	if parts, _ := c.listedBy(c.acceptors[0]); len(parts) > 0 || !n.speaks() {
+		t.Errorf("%d commits stay uncovered; whether the store is served is %t", len(parts), n.speaks())
+	}
+}

@@ -13,6 +13,7 @@ var shownBugs = []bug{
 	}},
 	{"superseded-process-shows", "An acceptor lists a part for a process whose successor has had its list.", []edit{
 		{protocol, "!s.mayVote() || !s.has(m.Service) || s.account.shows", "!s.has(m.Service) || s.account.shows"},
+		{protocol, " || m.Board < max(s.newcomerIn, 1) {", " || s.mayVote() && m.Board < max(s.newcomerIn, 1) {"},
 	}},
 	{"shown-across-a-failover", "A vote that waits to be shown is sent after a failover, before the check.", []edit{
 		{protocol, "\t\tp.withdrawShowings()\n", ""},
