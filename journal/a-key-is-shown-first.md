@@ -18,6 +18,7 @@
 
 Keys already waited for a majority's lists, and for the outcome of each listed part that the store lacks. What was missing is that a vote could be in fewer lists than that. So the vote now waits until it is in a majority's.
 An acceptor lists nothing for a process that has been superseded, and a successor takes the lists only after it has superseded the others, so one of any two majorities sees the part first.
+That overlooked an acceptor that has missed the takeover, so a process must also [have found every serving mark](search-of-losses-keys-and-pauses.md) on that acceptor's board.
 
 To report a part as held is a vote too. A process that finds a part in its store cannot tell whether it claims a key, so it shows that as well. One that it has prepared itself, with no key, is never shown. A booking without a key therefore pays nothing unless its service restarts.
 An acceptor of `28b0bb78` keeps no list and counts as having answered, so the rule holds once the group is upgraded.
