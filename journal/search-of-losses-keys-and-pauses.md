@@ -41,3 +41,7 @@ An old process can still cover at an acceptor that has heard of no new mark. Tha
 - **10051000016.** A thief bound a name in a range whose stores keep no marks, so nothing could cover its commits and one list stayed. A real process always keeps marks.
 
 The oracle was left as it is, so such seeds will recur.
+
+## Not explained
+
+In seed 24051001014, at 926c8e03, a lookup by id of a refused transaction had no answer after five seconds. Its group was retiring, and a majority had restarted. The abort was presumed, and no lock waited.
