@@ -36,6 +36,10 @@ service can hold a part, since no order could then apply one. The filter is gone
 **Replicas.** A replica may have heard of a commit that it has yet to apply, while another answers for the store. To wait for every replica lets one that cannot answer keep locks. To ask them all about every abort had been rejected for its cost.
 They are now all asked, and given half a second, only when no service has vetoed. That is the one case in which the abort is a guess.
 
+**An abort that is being obeyed.** Seed 91 of `TestRandomSchedules/many_old_disks` showed the mirror image at `f7b1b390`. One replica was discarding its part when the disks lost the abort. Another said that the part was held, and the transaction committed.
+A single process that had voted would say so too. Now no process reports a part that it is discarding. And once in each series that a majority's restart has ended, "held" is ignored for 300 ms from a service with several replicas.
+To ask every replica would only end that wait sooner, and to excuse the run in the test would leave the split. Both changes only drop a message, which the model already allows.
+
 **One state machine.** `doubt.go` and `witnesses.go` each had a round of questions of their own, and `findings.go` had the rules mixed with their transport. Package `dispute` now has the rules, the model calls them, and one loop asks.
 The four files had 921 lines, and the three that are left have 641, beside 347 in the package. So the code did not shrink. The wait, and the keeping of lists, took what the filter and the second round gave back.
 
@@ -59,6 +63,7 @@ Let every service hold its part, and let no acceptor have a record. There are th
 In the first no disk is bad, so P4 demands a decision. That decision contradicts the client in one of the other two. So no design keeps an outcome that only a client had.
 
 The same goes for a service that had heard of the outcome only in the memory of a replica which is now out of reach, since that cannot be told from one that has died. If it comes back and applies its part, the transaction is split.
+So it is if a store fails to discard a part, or takes longer than those 300 ms, and does so after the commit.
 
 `TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing` shows the limit. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
 

@@ -114,6 +114,49 @@ func TestACommitThatOnlyOneReplicaRemembersOutlastsEveryDisksLastWrites(t *testi
 	})
 }
 
+// Both parts are held when t1 aborts, and every disk loses that. One of port's processes has heard, and its store has
+// yet to discard the part. A commit, on the ground that every part is held, would be applied at vessel alone.
+func TestAnAbortThatIsBeingObeyedOutlastsEveryDisksLastWrites(t *testing.T) {
+	t.Parallel()
+	for _, asked := range []string{"port", "replica"} {
+		t.Run(asked+" is asked", func(t *testing.T) {
+			r := startRig(t, rigSetup{})
+			port := r.process("port")
+			port.store.cannotFinish = true
+			r.backUp()
+			r.delay("A B C", "Vote DirectVote Report")
+			r.delay("vessel client", "Decision Accepted")
+			id := r.submit("A")
+			r.run(4 * time.Second)
+			r.down("vessel", "client")
+			r.lose()
+			if asked == "replica" {
+				replica := r.add("replica", port.who)
+				replica.store = &store{owner: replica, memory: port.store.memory.clone()}
+				r.delay("port", "Inquiry")
+			}
+			r.loseEveryLastWrite()
+			if r.up("vessel"); asked == "replica" {
+				r.up("replica")
+			}
+
+			part, answering := protocol.Part{ID: id, Service: "port"}, r.process(asked).store
+			for before, end := answering.memory.records[part].Register, r.now+5*time.Second; answering.memory.records[part].Register == before; r.run(10 * time.Millisecond) {
+				if r.now > end {
+					t.Fatalf("the set-up did not lead to a ballot, but to %q", r.lines)
+				}
+			}
+			r.run(200 * time.Millisecond)
+			port.store.cannotFinish = false
+			port.store.Finish(part, protocol.Aborted)
+			answering.memory.held = nil // replicas have one store
+			r.run(5 * time.Second)
+			r.requireOneOutcome()
+			r.require("port discards t1", "vessel discards t1")
+		})
+	}
+}
+
 func TestWorkAvoidsASlowReplicaUntilItRecoversOrIsTheOnlyOne(t *testing.T) {
 	t.Parallel()
 	w := newWorld(3)

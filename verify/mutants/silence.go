@@ -26,6 +26,12 @@ var silenceBugs = []bug{
 	{"one-replica-speaks-for-all", "Only one replica is asked whether it has heard of a commit.", []edit{
 		{protocol, "svc != nil && len(svc.sessions) > 1 {", "svc != nil && false {"},
 	}},
+	{"one-replica-holds-for-all", "After a majority has restarted, a part counts as held while another replica discards it.", []edit{
+		{protocol, "return iq.now < s.discardedBy", "return false"},
+	}},
+	{"discarded-part-is-held", "A service that has voted says that it holds a part which it is discarding.", []edit{
+		{protocol, "return s.aborted() && s.state != stuck", "return s.aborted() && s.state != stuck && (s.vote == nil || !s.vote.Prepared)"},
+	}},
 	{"earlier-builds-aborts-are-overruled", "A commit is forced in an epoch of which an earlier build has told some aborts.", []edit{
 		{protocol, "return c.Bound() || !c.AnyTold", "return true"},
 	}},

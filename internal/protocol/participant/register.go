@@ -203,7 +203,7 @@ func (p *Participant) report(f pendingReport) {
 	}
 	// To say that a part is held is to vote prepared, perhaps for the first time. If it is too late for
 	// that, the inquiry is answered when it is repeated.
-	if f.State == protocol.PartHeld && (s.abortedWithoutVote() || f.local.abortedWithoutVote()) {
+	if f.State == protocol.PartHeld && (s.discarding() || f.local.discarding()) {
 		return
 	}
 	// A register that took a commit after we had looked in it must not count, for the part is being discarded.
@@ -235,8 +235,6 @@ func (s *localPart) pastFirstVote() bool {
 // aborted reports whether a part, which may be nil, has learned of an abort.
 func (s *localPart) aborted() bool { return s != nil && s.tx.outcome == protocol.Aborted }
 
-// abortedWithoutVote reports whether a part, which may be nil, learned of an abort before it had voted
-// prepared, and is about to be released. One that the store fails to release must not keep the others waiting.
-func (s *localPart) abortedWithoutVote() bool {
-	return s != nil && s.state != stuck && s.tx.outcome == protocol.Aborted && (s.vote == nil || !s.vote.Prepared)
-}
+// discarding reports whether a part, which may be nil, has learned of an abort and is about to be released.
+// One that the store fails to release must not keep the others waiting.
+func (s *localPart) discarding() bool { return s.aborted() && s.state != stuck }
