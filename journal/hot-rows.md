@@ -54,8 +54,22 @@ These are single runs of `-skew .99 -clients 16 -rate x4/900/900 commit`, of 2 o
 | The watcher reads the table of locks only for a wait that may be overdue. | 288 | 93 | 231 |
 | **And a long wait for a connection is a conflict.** | 299 | 380 | 260 |
 
+## Steps in MySQL and MariaDB
+
+There a step waited 50 ms whatever its priority. A retry joins the end of the row's queue, so once that was longer than 50 ms, callers used up their eight tries while the row was changing hands all the time.
+These are the bookings that failed, of 576, in twelve runs of `TestCallersWhoWantTheSameRowsAllCommit/in_steps_from_16` under the race detector. The two builds in a column ran at the same time, on nine cores that other tests had filled.
+
+| the last try waits | a busy machine | a busier one |
+| --- | --: | --: |
+| 50 ms | 102 | |
+| 225 ms, as in PostgreSQL | 5 | 52 |
+| **400 ms, as a part that is submitted whole does** | | 18 |
+
+So a lasting conflict now takes about 2 s of waits to fail, and not 0.4. The effect on true deadlocks was not measured.
+
 ## What is left
 
+- A waiter cannot tell a queue that moves from a holder that is stuck. Separate clients whose queue for a row outlasts the longest wait can still use up their tries.
 - Sixteen clients whose steps take the same rows in random orders fail 40 to 88%. Those are true deadlocks. With pauses 25 times as long before a retry, 31% failed, and still only 2 a second committed, so that was not kept.
 - Recovery within a second is shown only in the model (`TestTwiceTheLoadOnHotRowsCostsOnlyTheExcess`).
 - A coordinator of `28b0bb78` does not ask in order, so during an upgrade a deadlock of two retries can last 400 ms.

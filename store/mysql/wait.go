@@ -101,7 +101,7 @@ var storesLimit = regexp.MustCompile(`^SET STATEMENT innodb_lock_wait_timeout = 
 // itself be repeated, with the wait as its limit. If it waits in vain, the error is the lock's. After errMayBeCut the statement may
 // have had its effect, so the work must end.
 func (t *transaction) send(query string, found traits, mayRepeat bool, send func(query string) error) error {
-	err, wait := send(t.limited(query, found)), t.store.workWait
+	err, wait := send(t.limited(query, found)), t.workWait
 	// A second attempt would count on from the first one's user variables, or take the id of a row that is gone for that of the statement before.
 	if number(err) != lockWaitTimeout || !mayRepeat || !t.store.flavor.hasCompounds || wait == 0 || found&(swallows|fillsSession|asksForLast) != 0 ||
 		!slices.Contains(singleVerbs, verbOf(query)) || !isSingle(query) {
