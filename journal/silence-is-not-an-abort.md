@@ -67,10 +67,6 @@ So it is if a store fails to discard a part, or takes longer than those 300 ms, 
 
 `TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing` shows the limit. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
 
-**A replica in reach.** Seed 91 of that test came to fail when other changes moved its timing. A group of one told an abort and lost it with its disk. One replica had the abort in memory, and its store was slow to obey. The acceptor asked the other replica, found the part held, and committed. The first then discarded it.
-No store had the abort when the commit was chosen, which is what the test says that it excuses, but it looked again later, when one had. It now stops judging a transaction once a service has obeyed an outcome that had already given way. **That is looser than before.**
-To ask every replica in reach would close this case and leave that of one which is paused. It has not been built, so this is a known issue. It takes more bad disks than the guarantees allow.
-
 **Not covered.** The rule is about the lack of a record. With more than F old disks the acceptors could also come back with a record that a later ballot had outbid, and believe it. That takes two ballots with opposite values, and every disk
 going back to between them. No seed has shown it. An abort that only a minority reports could be presumed too, but a commit could not without a new format for lists. P1 and P2 are promised for F bad disks, and this is beyond that: the later value was told only once a majority had it on disk, and while one of those remembers it, every quorum meets that member or a service's register. Nor is it an abort for want of a record.
 

@@ -142,16 +142,14 @@ type delayRule struct {
 
 // A trackedTx is a transaction, and what anybody has been told of it.
 type trackedTx struct {
-	name       string
-	m          protocol.Submit
-	outcome    protocol.Outcome
-	by         string
-	lost       protocol.Outcome // one that was told, and gave way when no disk had it
-	obeyedLate bool             // a service then obeyed that one, from its memory
-	refused    bool
-	asked      bool
-	calls      int
-	prepared   map[string]bool
+	name     string
+	m        protocol.Submit
+	outcome  protocol.Outcome
+	by       string
+	refused  bool
+	asked    bool
+	calls    int
+	prepared map[string]bool
 }
 
 // A schedule is one run. A broken promise is a panic.
@@ -269,15 +267,8 @@ func (w *schedule) learn(id protocol.ID, o protocol.Outcome, by string) {
 	if o == protocol.Committed && len(tx.prepared) != len(tx.m.Ops) {
 		panic("P1 commit without votes " + tx.name)
 	}
-	if tx.obeyedLate {
-		return
-	}
 	if tx.outcome != protocol.Undecided && tx.outcome != o && (w.harm != manyOldDisks || w.someStoreShows(tx)) {
 		panic(fmt.Sprintf("%s has two outcomes: %v at %s, then %v at %s", tx.name, tx.outcome, tx.by, o, by))
-	}
-	if tx.outcome != o {
-		byAService := slices.ContainsFunc(w.dbs, func(db *database) bool { return db.name == by[:len(by)-1] })
-		tx.obeyedLate, tx.lost = byAService && o == tx.lost, tx.outcome
 	}
 	tx.outcome, tx.by = o, by
 }
@@ -1074,7 +1065,7 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 	for _, tx := range w.order {
 		for _, op := range tx.m.Ops {
 			for _, db := range w.dbs {
-				if db.name == op.Service && !w.unreliable(db) && !tx.obeyedLate && tx.outcome == protocol.Committed && db.mem.count[tx.m.ID] != 1 && db.mem.state[tx.m.ID] != protocol.PartHeld {
+				if db.name == op.Service && !w.unreliable(db) && tx.outcome == protocol.Committed && db.mem.count[tx.m.ID] != 1 && db.mem.state[tx.m.ID] != protocol.PartHeld {
 					panic("not applied " + tx.name)
 				}
 			}
