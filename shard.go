@@ -137,10 +137,10 @@ func (c *Client) recall(ctx context.Context, p *plan, kept []byte) (commit, erro
 	return commit{}, &UnknownError{Err: err}
 }
 
-// askOtherShards takes the error of fetching results, and looks for each that is missing at its service's other shards.
-// Only the one that ran the operation has it.
+// askOtherShards takes the error of fetching results, and looks further if a first shard has applied its part and has no result.
+// One that has no record of a part may have lost it, so that error stands.
 func (c *Client) askOtherShards(ctx context.Context, r Result, asked []sdk.Question, failure error) error {
-	if failure == nil || !r.ID.hasResults() {
+	if e, ok := failure.(*UnappliedError); !ok || e.Err != ErrExpired {
 		return failure
 	}
 	for _, q := range asked {

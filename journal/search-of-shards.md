@@ -11,7 +11,7 @@ Every find was where something passes beside them. The tests are in `verify/e2e/
 | Two shards served one slot. | A repair gave the slot back to the first shard, since the second's disk was lost. That disk then came back. The model has only one restore. | A repair opens no slot that another shard has, and takes none from a shard that serves it. It stops, and the operator chooses. |
 | A new client was redirected for ever. | The slot had passed through a shard that was then restored, and had forgotten it. | Any shard that another names as an owner is mended. |
 | An embedded shard's `Get` gave nil, and its `Update` wrote rows that no handler saw. A restored one took updates that the repair deleted. | Reads ignored the slots, and both took the service's name literally. | They use the shard's rows, and check the slot as a part does. |
-| `Await` gave an empty result for an `Exec`. | The first shard had only kept the key, and kept an empty result for that. | It keeps none, and `Await` asks the other shards for a result that is missing. |
+| `Await` gave an empty result for an `Exec`. | The first shard had only kept the key, and kept an empty result for that. | It keeps none, and `Await` asks the other shards for it. |
 | Two commands moved no slot in 200 transactions. | Each cleared the other's move away after 250 ms, and a move took longer. | One that is overtaken pauses at random, for up to twice as long each time. |
 | A killed command's slots stayed closed while the new shard was down. | The next command did nothing until every shard answered. | It first reopens what it can. |
 | The example's checkout charged no more cards. | A hundred captures that always failed filled each batch. | Those that have failed least go first. |
@@ -29,4 +29,5 @@ Commands that were interrupted at random moments left no slot closed. Nothing wa
 - That a SQL store cannot tell whose a row is does not make a limit, since the schema can. The PostgreSQL example now has a trigger that does. MariaDB and MySQL have none.
 - A replica without the setting could be paused in the midst of a prepare, and go on after a slot has moved. That needs the split and the move both within its transaction's vote deadline. It was not reproduced.
 - Until the acceptors have answered, a restored embedded shard does not know that it was restored, and takes an `Update`. Refusing would stop a program that seeds its store before it serves.
-- For `Commit` and `Run`, `Await` must still be given the shards' names. An id does not show them, and a shard with no record may have lost its part.
+- `Await` must still be given the shards' names. An id does not show them, and a shard with no record may have lost its part.
+  The first fix (`35083f81`) took a result from any shard, and kept none at any that had only the key. The audit showed that a restore of one shard then changed what was said of another.
