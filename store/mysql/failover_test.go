@@ -237,3 +237,22 @@ func TestWaitsForOneRowDoNotStopTheVotesOnOthers(t *testing.T) {
 	sqltest.Eventually(t, "waits are being ended", func() bool { return db.Status("Com_kill") > 0 })
 	sqltest.Check(t, store.Prepare(ctx, sqltest.Request(2, "free")))
 }
+
+// What a handler or a claim read there could be out of date, and a "no" needs no vote.
+func TestABusyStoreReadsNothingFromAPrimaryThatHasBecomeReadOnly(t *testing.T) {
+	db, ctx := dialect.Private(t), t.Context()
+	store := open(t, db.DSN, func(context.Context, mysql.Tx, keelwright.Request) error { return errors.New("sold out") })
+	busy, err := store.Begin(ctx, "yard", keelwright.WorkInfo{})
+	sqltest.Check(t, err)
+	defer busy.Discard()
+	db.Do(`SET GLOBAL read_only = ON`)
+	work, err := store.Begin(ctx, "quay", keelwright.WorkInfo{})
+	if err == nil {
+		work.Discard()
+	}
+	for call, err := range map[string]error{"Begin": err, "Prepare": store.Prepare(ctx, sqltest.Request(1, "a"))} {
+		if err == nil || !strings.Contains(err.Error(), "read-only") {
+			t.Errorf("%s = %v", call, err)
+		}
+	}
+}
