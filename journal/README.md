@@ -31,6 +31,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [only-a-mark-covers](only-a-mark-covers.md): The five exceptions that let a lost commit go unnoticed, and the two rules that replaced them.
 - [search-of-marks-sizes-and-shards](search-of-marks-sizes-and-shards.md): A search of that design, of even groups and of the faster paths, and a check of the claimed limits.
 - [search-of-losses-keys-and-pauses](search-of-losses-keys-and-pauses.md): A search of how a loss is noticed, of keys and of pauses.
+- [search-of-the-faster-stores](search-of-the-faster-stores.md): What the changes for speed in the stores, and the guard of held rows, had given up.
 - [silence-is-not-an-abort](silence-is-not-an-abort.md): After a majority has restarted, a transaction's services are heard before it is aborted.
 - [a-replaced-machine-is-a-bad-disk](a-replaced-machine-is-a-bad-disk.md): Why an odd group can do no better.
 - [a-held-part-is-a-vote](a-held-part-is-a-vote.md): Why a part that is held may commit although `Prepare` returned an error.

@@ -9,7 +9,7 @@ While a `Take` of 3 was held, `ALTER free TYPE int USING 10` reset the counter, 
 
 **Fix.** While a part has claimed a row or taken from it, a guard lets nobody else delete it, truncate it or change its key. That covers other parts' statements and triggers, and a writer who has set `keelwright.adjusting`.
 The guard compares keys with those in the log, so it needs no hash, and covers the parts of `28b0bb78`. Nothing is reserved in a table that lacks the guard.
-No trigger runs for a `DROP`, an `ALTER` that rewrites a column, or a write to a detached partition. So each use has an origin which those change, and an abort that finds another origin changes nothing.
+No trigger runs for a `DROP`, an `ALTER` that rewrites a column, or a write to a detached partition. Nor does [one that is disabled](../search-of-the-faster-stores.md). So each use has an origin which those change, and an abort that finds another origin changes nothing.
 
 | option | verdict |
 | --- | --- |

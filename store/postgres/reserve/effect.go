@@ -83,15 +83,27 @@ func (e *effect) Root() string { return rootOf(e.regclass()) }
 func (e *effect) Origin() string     { return e.OriginIn(e.regclass()) }
 func (e *effect) RowsOrigin() string { return e.OriginIn("t.tableoid") }
 
-// OriginIn is an expression that shows the changes of schema which can replace a row without running its guard. It has five words.
+// OriginIn is an expression that shows the changes of schema which can replace a row without running its guard. It has six words.
 // Two are [originOf] the table. The third has the numbers of the columns that an abort relies on, and when a partition was attached.
-// The last two are those columns' versions and the table's file. An ALTER that rewrites a column changes both.
+// The next two are those columns' versions and the table's file. An ALTER that rewrites a column changes both.
 // VACUUM FULL changes only the file, and any other ALTER of a column only its version.
+// The last has the versions of the guard's triggers, which change if those are disabled or dropped.
 func (e *effect) OriginIn(oid string) string {
 	return fmt.Sprintf(`concat_ws(' ', %[1]s, (SELECT concat_ws(',', string_agg(a.attnum::text, ',' ORDER BY a.attname),
 			(SELECT string_agg((SELECT i.xmin::text FROM pg_inherits i WHERE i.inhrelid = above.relid), ',') FROM pg_partition_ancestors(%[2]s) AS above))
 			|| ' ' || string_agg(a.xmin::text, ',' ORDER BY a.attname)
-		FROM pg_attribute a WHERE a.attrelid = %[2]s AND a.attname = ANY (%[3]s::name[])), pg_relation_filenode(%[2]s))`, originOf(oid), oid, literals(e.undoneBy))
+		FROM pg_attribute a WHERE a.attrelid = %[2]s AND a.attname = ANY (%[3]s::name[])), pg_relation_filenode(%[2]s),
+		(SELECT string_agg(g.oid || ':' || g.xmin::text, ',' ORDER BY g.tgname) %[4]s))`, originOf(oid), oid, literals(e.undoneBy), e.pinsIn(oid))
+}
+
+// pinsIn is a FROM and a WHERE for the two triggers of the effect's Pin on a table or a partition, each as g.
+func (e *effect) pinsIn(oid string) string {
+	return fmt.Sprintf(`FROM pg_trigger g WHERE g.tgrelid = %s AND g.tgname IN ('%s', '%[2]s_all')`, oid, e.Pin.Name)
+}
+
+// IsPinnedIn is a condition that holds if both are there, and enabled.
+func (e *effect) IsPinnedIn(oid string) string {
+	return "(SELECT count(*) = 2 " + e.pinsIn(oid) + " AND g.tgenabled IN ('O', 'A'))"
 }
 
 // OriginAt is the origin's place among the arguments. It follows the values, and a take's amount.
@@ -115,7 +127,7 @@ func (e *effect) IsOrdinary() string {
 		conditions = append(conditions, "NOT EXISTS (SELECT "+e.LooseKeys()+")")
 	}
 	if e.Pin != nil {
-		conditions = append(conditions, "NOT "+e.MayResist(), fmt.Sprintf("EXISTS (SELECT FROM pg_trigger WHERE tgrelid = %s AND tgname = '%s_all')", e.regclass(), e.Pin.Name))
+		conditions = append(conditions, "NOT "+e.MayResist(), e.IsPinnedIn(e.regclass()))
 	}
 	for _, adder := range e.Adders {
 		conditions = append(conditions, "pg_partition_root("+adder.regclass()+") IS NULL")

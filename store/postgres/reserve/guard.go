@@ -69,7 +69,11 @@ func guardEffects(schema, searchPath string, effects []*effect) (all []*guard, _
 		if err != nil {
 			return nil, err
 		}
-		g.Name = fmt.Sprintf("keelwright_guard_%.8x", sha256.Sum256([]byte(text)))
+		prefix := "keelwright_guard_"
+		if g.IsPin { // triggers run in the order of their names, and a refusal that no retry would end must come first
+			prefix += "pin_"
+		}
+		g.Name = fmt.Sprintf("%s%.8x", prefix, sha256.Sum256([]byte(text)))
 		g.source = strings.ReplaceAll(text, guardMark, g.Name)
 	}
 	return all, nil

@@ -56,13 +56,21 @@ BEGIN
 			(SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
 		WHERE {{literal .Table}}::regclass IS NOT NULL AND encode(uses.part, 'hex') IS DISTINCT FROM current_setting('keelwright.part', true)
 		AND CASE WHEN TG_OP = 'TRUNCATE' OR {{template "matches" .}} THEN NOT {{template "has another origin" .}} END) THEN
-		RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, ' ||
-			'so it cannot be deleted or given another key: try again once that has ended';
+		{{template "refuse change" .}};
 	END IF;
-	{{- end}}
 	RETURN NULL;
 EXCEPTION WHEN undefined_table OR undefined_column OR undefined_function OR undefined_object OR data_exception THEN
-	RETURN NULL; -- the guard is for a table or a key that is no longer there, and must not stop the application
+	-- The table or its key has been renamed or changed, and may be changed back. So any row counts as held while one is, unless the
+	-- table has been rewritten, and any unique key as the effect's. At other times such a guard must not stop the application.
+	IF to_regclass('keelwright_held') IS NULL OR TG_OP = 'UPDATE' AND NOT EXISTS (SELECT FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey)
+		WHERE i.indrelid = TG_RELID AND i.indisunique AND to_jsonb(NEW) -> a.attname::text <> to_jsonb(OLD) -> a.attname::text) THEN
+		RETURN NULL;
+	ELSIF EXISTS (SELECT FROM {{template "held uses" .}}, string_to_array({{template "origin" .}}, ' ') AS saved
+		WHERE saved[2] = TG_RELID::text AND (TG_OP = 'TRUNCATE' OR saved[5] = pg_relation_filenode(TG_RELID)::text)) THEN
+		{{template "refuse change" .}};
+	END IF;
+	RETURN NULL;
+	{{- end}}
 END ${{.Name}}$;
 
 {{template "triggers" .}}
@@ -144,6 +152,11 @@ END IF;
 IF NOT EXISTS ({{template "foreign key" .}}) THEN
 	ALTER TABLE {{.Schema}}.{{.Name}} ADD CONSTRAINT {{.Name}} FOREIGN KEY ({{template "referring" .}}) REFERENCES {{.Parent}} ({{.ParentColumns}}) NOT VALID;
 END IF;
+{{- end}}
+
+{{- define "refuse change" -}}
+RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, ' ||
+	'so it cannot be deleted or given another key: try again once that has ended'
 {{- end}}
 
 {{/* This ends the IF in which the guard's function is made. */}}

@@ -3,8 +3,11 @@ package reserve_test
 import (
 	"database/sql"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
 
@@ -150,4 +153,106 @@ func TestNothingIsClaimedInWhatIsNewerThanItsGuard(t *testing.T) {
 	h.Do(`DROP TABLE quays`, quayTable)
 	h.want(h.send(1, "1"), errFailed, "call Migrate")
 	h.ok(reserve.Migrate(t.Context(), h.DSN, quays), h.send(2, "1"))
+}
+
+// replaceUnguarded is what a dump with --disable-triggers does.
+const replaceUnguarded = `ALTER TABLE quays DISABLE TRIGGER USER; ` + replaceQuay + `; ALTER TABLE quays ENABLE TRIGGER USER`
+
+func TestAnAbortDeletesNoRowThatWasReplacedWhileItsGuardWasOff(t *testing.T) {
+	for name, change := range map[string]string{
+		"disabled": replaceUnguarded,
+		"dropped": `DO $$ BEGIN EXECUTE (SELECT DISTINCT 'DROP FUNCTION ' || tgfoid::regproc || ' CASCADE' FROM pg_trigger WHERE tgrelid = 'quays'::regclass); END $$; ` +
+			replaceQuay,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(quayTable)
+			h.serve(claimQuay, quays)
+			h.ok(h.send(1, "1"))
+			h.Do(change)
+			h.ok(reserve.Migrate(t.Context(), h.DSN, quays), h.send(2, "2"), h.abort(2)) // a later part is not in doubt
+			h.want(h.abort(1), errFailed, "has been replaced")
+			h.wantNumber(`SELECT coalesce(sum(n), 0) FROM quays`, 99)
+			h.Do(`DELETE FROM quays WHERE id = 1`) // as the error advises
+			h.ok(h.abort(1))
+		})
+	}
+}
+
+func TestAnAbortNoticesTheReplacementThatItWaitedFor(t *testing.T) {
+	for _, kind := range []string{"claim", "take"} {
+		t.Run(kind, func(t *testing.T) {
+			h, patient := emptyHarbor(t), reserve.WithLockTimeout(400*time.Millisecond)
+			if h.Do(quayTable); kind == "claim" {
+				h.serve(claimQuay, quays, patient)
+			} else {
+				h.Do(`INSERT INTO quays VALUES (1, 10)`)
+				h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 3, id) }, quayRoom, patient)
+			}
+			h.ok(h.send(1, "1"))
+			app, err := h.Begin()
+			h.ok(err)
+			defer app.Rollback()
+			_, err = app.Exec(replaceUnguarded)
+			h.ok(err)
+			aborted := make(chan error, 1)
+			go func() { aborted <- h.abort(1) }()
+			sqltest.Eventually(t, "the abort waits, or has given up", func() bool {
+				return len(aborted) > 0 || h.Number(`SELECT count(*) FROM pg_locks WHERE relation = 'quays'::regclass AND NOT granted`) > 0
+			})
+			h.ok(app.Commit())
+			<-aborted
+			h.want(h.abort(1), errFailed, "has been replaced")
+			h.wantNumber(`SELECT sum(n) FROM quays`, 99)
+		})
+	}
+}
+
+func TestNothingIsClaimedWhileItsGuardIsOff(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(quayTable)
+	h.serve(claimQuay, quays)
+	h.ok(h.send(1, "1"))
+	h.Do(`ALTER TABLE quays DISABLE TRIGGER USER`)
+	h.want(h.send(2, "2"), errFailed, "enable its triggers")
+	h.Do(`ALTER TABLE quays ENABLE TRIGGER USER`)
+	h.ok(h.send(3, "2"), h.commit(1))
+}
+
+func TestAGuardThatCannotCompareKeysKeepsEveryRowWhileOneIsHeld(t *testing.T) {
+	for name, c := range map[string]struct{ rename, table, key, back string }{
+		"table": {`ALTER TABLE quays RENAME TO piers`, "piers", "id", `ALTER TABLE piers RENAME TO quays`},
+		"key":   {`ALTER TABLE quays RENAME id TO number`, "quays", "number", `ALTER TABLE quays RENAME number TO id`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(quayTable)
+			h.serve(claimQuay, quays)
+			h.ok(h.send(1, "1"))
+			h.Do(c.rename, `UPDATE `+c.table+` SET n = 8`)
+			changes := []string{`UPDATE ` + c.table + ` SET ` + c.key + ` = 3`, `DELETE FROM ` + c.table, `TRUNCATE ` + c.table}
+			for _, change := range changes {
+				_, err := h.Exec(change)
+				h.want(err, errFailed, pinned)
+			}
+			h.Do(c.back)
+			h.ok(h.abort(1))
+			h.Do(replaceQuay, c.rename)
+			h.Do(changes...)
+			h.Do(`DROP VIEW keelwright_held CASCADE`, `TRUNCATE `+c.table) // as when the store has been removed
+		})
+	}
+}
+
+func TestCommittedPartsDoNotHoldARowAgainstEachOther(t *testing.T) {
+	knownbug.Fails(t, "sql-52")
+	retire := &reserve.Custom{Name: "retire", Confirm: `DELETE FROM quays WHERE id = $1 AND n = 0`}
+	h := emptyHarbor(t)
+	h.Do(quayTable, `INSERT INTO quays VALUES (1, 3)`)
+	h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 1, id); hold.Run(retire, id) }, quayRoom, retire)
+	h.ok(h.send(1, "1"), h.send(2, "1"))
+	h.Do(adjusting + `UPDATE quays SET n = n - 1`)
+	_ = h.commit(1) // it must wait, since the other may yet abort
+	h.ok(h.commit(2), h.commit(1))
+	h.wantNumber(`SELECT count(*) FROM quays`, 0)
 }
