@@ -82,13 +82,14 @@ func (l *log) replay(a *acceptor.Acceptor) {
 type store struct {
 	failures int // how many of the next calls of Recover and Confirm fail
 
-	owner        *process
-	memory, disk contents
-	jobs, syncs  []func(*participant.Participant)
-	slowFinish   bool // Finish takes effect, but does not return
-	finishing    []func(*participant.Participant)
-	slow         bool // no job returns
-	cannotFinish bool // Finish takes no effect, and does not return
+	owner         *process
+	memory, disk  contents
+	jobs, syncs   []func(*participant.Participant)
+	slowFinish    bool // Finish takes effect, but does not return
+	finishing     []func(*participant.Participant)
+	slow          bool // no job returns
+	cannotFinish  bool // Finish takes no effect, and does not return
+	failsToFinish bool // Finish takes no effect, and says so
 }
 
 type contents struct {
@@ -173,6 +174,10 @@ func (s *store) Finish(part protocol.Part, outcome protocol.Outcome) {
 		return
 	}
 	w := s.owner.world
+	if s.failsToFinish {
+		s.jobs = append(s.jobs, func(p *participant.Participant) { p.Finished(w.now, part, false) })
+		return
+	}
 	if i := slices.Index(s.memory.held, part); i >= 0 {
 		s.memory.held = slices.Delete(s.memory.held, i, i+1)
 		if outcome == protocol.Committed {

@@ -157,6 +157,27 @@ func TestAnAbortThatIsBeingObeyedOutlastsEveryDisksLastWrites(t *testing.T) {
 	}
 }
 
+// The same, but port's store fails to discard the part for a while. Its only process stays in reach.
+func TestAnAbortThatAStoreHasFailedToObeyOutlastsEveryDisksLastWrites(t *testing.T) {
+	withOpenBug(t, "core-280", "the store obeys at once", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		port := r.process("port")
+		port.store.failsToFinish = !isControl
+		r.backUp()
+		r.delay("A B C", "Vote Report")
+		r.delay("vessel", "Decision")
+		r.submit("A")
+		r.run(4 * time.Second)
+		r.require("client is told t1 aborted (port timeout)")
+		r.loseEveryLastWrite()
+		r.run(5 * time.Second)
+		port.store.failsToFinish = false
+		r.run(5 * time.Second)
+		r.require("port discards t1")
+		r.requireOneOutcome()
+	})
+}
+
 func TestWorkAvoidsASlowReplicaUntilItRecoversOrIsTheOnlyOne(t *testing.T) {
 	t.Parallel()
 	w := newWorld(3)
