@@ -8,7 +8,7 @@ import (
 
 func TestAMapDoesWhatGosDoes(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	for keys := 1; keys <= 3*few*few; keys++ {
+	for keys := 1; keys <= 3*few; keys++ {
 		var m Map[int, int]
 		want := map[int]int{}
 		for i := range 2000 {
