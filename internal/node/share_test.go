@@ -328,18 +328,20 @@ func TestCredentialsWithinTheirSharesLeaveRoomForAnothersSession(t *testing.T) {
 }
 
 func TestSiblingsShareACredentialsLimitOnSessions(t *testing.T) {
-	cfg := transport.Config{Handshaker: saysWho(""), Listen: true}
-	first := New(cfg)
-	nodes, opened := []*Node{first, first.Sibling(cfg)}, map[*account]int{}
-	for i := range 2 * maxServiceSessions {
-		a, _ := nodes[i%2].open(0, "greedy", pki.RoleService, 1)
-		opened[a]++
-	}
-	if refused := opened[nil]; refused != maxServiceSessions || len(opened) != 1+len(nodes) {
-		t.Errorf("%d sessions were refused, want %d, and the rest have %d accounts, want one in each node", refused, maxServiceSessions, len(opened)-1)
-	}
-	if _, err := nodes[1].open(0, "other", pki.RoleService, 1); err != nil {
-		t.Error("another credential was refused")
+	for role, most := range map[pki.Role]int{pki.RoleService: maxServiceSessions, pki.RoleClient: maxClientSessions} {
+		cfg := transport.Config{Handshaker: saysWho(""), Listen: true}
+		first := New(cfg)
+		nodes, opened := []*Node{first, first.Sibling(cfg)}, map[*account]int{}
+		for i := range 2 * most {
+			a, _ := nodes[i%2].open(0, "greedy", role, 1)
+			opened[a]++
+		}
+		if refused := opened[nil]; refused != most || len(opened) != 1+len(nodes) {
+			t.Errorf("%d sessions were refused, want %d, and the rest have %d accounts, want one in each node", refused, most, len(opened)-1)
+		}
+		if _, err := nodes[1].open(0, "other", role, 1); err != nil {
+			t.Error("another credential was refused")
+		}
 	}
 }
 

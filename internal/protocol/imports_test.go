@@ -34,7 +34,7 @@ func TestImportsPointDown(t *testing.T) {
 	}
 	impure := regexp.MustCompile(`^(context|io|log|net|os|sync|syscall|crypto/rand)(/|$)|\.`)
 
-	// The core shares these with the layers around it, so they are held to its rule.
+	// The core shares these with the layers around it, so they are held to its rule. Only the packages that need them may have them, since spare uses unsafe.
 	const internal = "github.com/keelwright/keelwright/internal/"
 	containers := []string{internal + "fewmap", internal + "spare"}
 	for _, path := range containers {
@@ -61,7 +61,8 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		for _, path := range pkg.Imports {
 			rest, inCore := strings.CutPrefix(path, core)
-			if inCore && !slices.Contains(allowed, strings.TrimPrefix("."+rest, "./")) || !inCore && impure.MatchString(path) && !slices.Contains(containers, path) {
+			excused := slices.Contains(containers, path) && slices.Contains([]string{"participant", "flow/routing"}, filepath.ToSlash(dir))
+			if inCore && !slices.Contains(allowed, strings.TrimPrefix("."+rest, "./")) || !inCore && impure.MatchString(path) && !excused {
 				t.Errorf("package %s imports %s", dir, path)
 			}
 		}

@@ -99,9 +99,14 @@ func TestNoLostPartCommitsOnceItsKeyHasBeenFree(t *testing.T) {
 					k.hand(away, a, commit)
 				}
 			}
-			k.runReaching(time.Minute, others)
-			if list, _ := others[0].List(k.part.ID.Epoch); next.hasEveryKey() && list.Outcome(k.part.ID.Digest) == protocol.Committed {
-				t.Errorf("%s: a lost part has committed, and its key is free", way)
+			wasFree := false
+			for end := k.now + time.Minute; k.now < end; k.runReaching(50*time.Millisecond, others) {
+				wasFree = wasFree || next.hasEveryKey()
+			}
+			if list, _ := others[0].List(k.part.ID.Epoch); list.Outcome(k.part.ID.Digest) != protocol.Committed {
+				t.Errorf("%s: the part has not committed, so nothing is shown", way)
+			} else if wasFree || next.hasEveryKey() {
+				t.Errorf("%s: a lost part has committed, and its key has been free", way)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,11 +59,11 @@ func TestAWordCoversWhatTheStoreLackedThenAndNoLaterLoss(t *testing.T) {
 	t.Parallel()
 	for _, story := range []string{
 		"it serves", "its store counts no failovers", "it restarts", "it restarts without the word", "the acceptors restart",
-		"it has failed over", "its store was out of reach",
+		"it has failed over", "its store was out of reach", "it is starting", "it is starting, and its store counts no failovers",
 	} {
 		for i := range uint32(4) {
 			c, round, later := newContest(1, 1), i/2, i%2 == 1
-			c.uncounted = story == "its store counts no failovers"
+			c.uncounted = strings.HasSuffix(story, "counts no failovers")
 			n, part, after := c.restore(c.acceptors)
 			if later {
 				part = after
@@ -72,6 +73,12 @@ func TestAWordCoversWhatTheStoreLackedThenAndNoLaterLoss(t *testing.T) {
 					c.restart(a)
 				}
 				c.restart(n)
+			}
+			if strings.HasPrefix(story, "it is starting") {
+				c.storeTime = time.Millisecond
+				c.restart(n)
+				c.heal()
+				c.storeTime = 0
 			}
 			for _, a := range c.acceptors {
 				a.logged(commitIn(round, part))

@@ -41,6 +41,14 @@ func workIsAtOneReplica(ctx context.Context, t *testing.T, _ *Database, one, oth
 		if _, err := other.Begin(ctx, "yard", joined); !errors.Is(err, keelwright.ErrElsewhere) {
 			t.Fatalf("Begin at another replica = %v", err)
 		}
+		step, err := other.Begin(ctx, "yard", keelwright.WorkInfo{Name: joined.Name, Client: joined.Client})
+		if err == nil {
+			err = step.Call(ctx, Request(2, "another row"))
+			step.Discard()
+		}
+		if !errors.Is(err, keelwright.ErrElsewhere) {
+			t.Fatalf("a step at another replica = %v", err)
+		}
 	}
 	work, err := one.Begin(ctx, "yard", joined)
 	Check(t, err)

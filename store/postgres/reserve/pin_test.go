@@ -33,6 +33,7 @@ func TestAHeldRowStaysInPlaceUntilItsOutcome(t *testing.T) {
 		"a claim":            {create: quayTable, declared: quays},
 		"a take":             {create: quayTable + `; INSERT INTO quays VALUES (1, 10)`, declared: quayRoom},
 		"a key with no hash": {create: `CREATE TABLE quays (id money PRIMARY KEY, n int)`, declared: quays},
+		"a key of a domain":  {create: `CREATE DOMAIN berth AS int NOT NULL; CREATE TABLE quays (id berth PRIMARY KEY, n int)`, declared: quays},
 		"a partition":        {create: quayTable + ` PARTITION BY LIST (id); CREATE TABLE one PARTITION OF quays FOR VALUES IN (1); CREATE TABLE rest PARTITION OF quays DEFAULT`, declared: quays},
 		// That took no lock, and saved no origin after the values.
 		"a claim of the earlier release": {create: quayTable, declared: quays,

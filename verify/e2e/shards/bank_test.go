@@ -104,7 +104,7 @@ func (b *bank) mover(opts ...keelwright.Option) *reshard.Mover {
 
 // ctx ends only if something is wrong.
 func (b *bank) ctx() context.Context {
-	ctx, cancel := context.WithTimeout(b.Context(), 8*time.Minute)
+	ctx, cancel := context.WithTimeout(b.Context(), 3*time.Minute)
 	b.Cleanup(cancel)
 	return ctx
 }

@@ -85,7 +85,7 @@ func (b *bank) load(ways ...way) (stop func() map[string]keelwright.Result) {
 		c, ctx := b.dial("desk"), b.ctx()
 		running.Go(func() {
 			for n, owed := 0, 2; owed > 0; n++ {
-				time.Sleep(15 * time.Millisecond)
+				time.Sleep(5 * time.Millisecond)
 				last, deposit := until.Err() != nil, fmt.Sprintf("c%d/%d-%d", rand.N(200), i, n)
 				if last {
 					deposit = fmt.Sprintf("%s/%d-%d", customerIn(owed == 2), i, n)
