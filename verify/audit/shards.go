@@ -82,8 +82,13 @@ func (r *rig) startMover(args ...string) {
 
 func (r *rig) moves() int { return strings.Count(r.log(mover), "moved ") }
 
+// finishMoves wants the command to move something in each spell of patience. No time is promised for the whole.
 func (r *rig) finishMoves() {
-	r.reap(mover, 4*patience)
+	for p := r.processes[mover]; !p.exited(); {
+		before := r.moves()
+		r.await("a slot to move", func() bool { return p.exited() || r.moves() > before })
+	}
+	r.reap(mover, patience)
 	r.record.add(event{Kind: reached, Text: slotsMoved, Count: r.moves()})
 }
 
