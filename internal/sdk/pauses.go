@@ -121,7 +121,9 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 		} else if err == nil { // a copy of the disk must have the last commits too
 			if err = h.p.cfg.Store.Sync(h.p.ctx); err != nil {
 				h.p.syncFailed(err)
+				return err
 			}
+			return h.p.sharding.checkAtRest(ctx)
 		}
 		return err
 	})

@@ -121,14 +121,17 @@ func (h *Host) answerApplied(q *steps.Query) {
 			err = ErrForgotten
 		}
 	}
-	switch route := h.queries.End(q); {
-	case err == nil:
-		h.respond(route, reply.Encode())
+	route := h.queries.End(q)
+	switch {
 	case errors.Is(err, ErrLost):
-		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
-			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or it had none in this transaction"}))
+		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
+			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or it had none in this transaction"}}
 	case errors.Is(err, ErrForgotten):
-		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Stale, Service: q.Part.Service,
-			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or the retention has passed, or it had none in this transaction"}))
+		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Stale, Service: q.Part.Service,
+			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or the retention has passed, or it had none in this transaction"}}
+	case err != nil:
+		return
 	}
+	reply.Sharded = h.IsShard() && h.p.sharding.initial.Shard == 0
+	h.respond(route, reply.Encode())
 }

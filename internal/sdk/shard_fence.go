@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -23,9 +24,11 @@ type sharding struct {
 	store   shard.Store
 	initial shard.Self    // with the tenure in which it became a shard
 	tenure  atomic.Uint64 // one more than its store's generation now; 0 until the acceptors have said
+	told    chan struct{} // closed once they have
 	uses    sync.Map      // from *openWork to *slotUse
 
-	unfenced unfencedParts
+	unfenced  unfencedParts
+	outwaited atomic.Bool // it has served for replicaWait
 }
 
 // A slotUse is what a shard knows of one open work.
@@ -52,7 +55,27 @@ func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
 	case cfg.Shards == nil || cfg.Work == nil:
 		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", ErrInvalid)
 	}
-	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1)}, nil
+	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1), told: make(chan struct{})}, nil
+}
+
+// serveSlots lets a store fence what its program does outside transactions, in a participant that runs until its context ends.
+func (s *sharding) serveSlots(running context.Context) {
+	if s == nil {
+		return
+	}
+	if direct, ok := s.store.(shard.DirectStore); ok {
+		direct.ServeSlots(shard.Server{Doubts: s.doubts, Await: func(ctx context.Context) error {
+			select {
+			case <-s.told:
+			case <-running.Done():
+			case <-ctx.Done():
+			}
+			if running.Err() != nil {
+				return shard.ErrNotServed
+			}
+			return ctx.Err()
+		}})
+	}
 }
 
 // shardedMask tells a shard's store from the same store before it was one. So the acceptors turn away every process
@@ -67,9 +90,6 @@ func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID,
 	}
 	if err := s.store.InitSlots(ctx, s.initial.Initial().Encode()); err != nil {
 		return 0, fmt.Errorf("writing its slots: %w", err)
-	}
-	if direct, ok := s.store.(shard.DirectStore); ok {
-		direct.DoubtSlots(s.doubts)
 	}
 	_, err := s.table(ctx)
 	return protocol.StoreID(id ^ shardedMask), err
@@ -94,8 +114,9 @@ func (p *Participant) noteTenure() {
 	if p.sharding == nil {
 		return
 	}
-	if generation, confirmed := p.machine.Generation(); confirmed {
-		p.sharding.tenure.Store(generation + 1)
+	if generation, confirmed := p.machine.Generation(); confirmed && p.sharding.tenure.Swap(generation+1) == 0 {
+		close(p.sharding.told)
+		time.AfterFunc(replicaWait, func() { p.sharding.outwaited.Store(true) })
 	}
 }
 
@@ -261,3 +282,17 @@ func (h *Host) tellTable() (reply steps.Reply, err error) {
 
 // IsShard reports whether the participant is one.
 func (h *Host) IsShard() bool { return h.p.sharding != nil }
+
+// checkAtRest fails if the store may have rows that another shard has too.
+func (s *sharding) checkAtRest(ctx context.Context) error {
+	if s == nil {
+		return nil
+	} else if s.tenure.Load() == 0 {
+		return errStarting
+	}
+	t, err := s.table(ctx)
+	if err == nil && t.Count(func(e shard.Entry) bool { return e.Doubt || e.Phase == shard.Receiving || e.Phase == shard.Leftover }) > 0 {
+		return shard.ErrMoving
+	}
+	return err
+}

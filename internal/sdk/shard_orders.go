@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -39,7 +40,9 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 	// A page may be longer than a step can carry, so the work keeps it from one piece to the next.
 	switch use := s.useOf(w); o.Op {
 	case shard.Close:
-		if err := s.unfenced.ended(ctx, h.p.cfg.Store.Held); err != nil {
+		if err := s.outwaitReplicas(ctx); err != nil {
+			return nil, err
+		} else if err := s.unfenced.ended(ctx, h.p.cfg.Store.Held); err != nil {
 			return nil, err
 		}
 	case shard.Export:
@@ -59,6 +62,22 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 		o.Data = use.page
 	}
 	return s.change(ctx, tx, o)
+}
+
+// replicaWait outlasts a prepare that a replica had begun before the split. Its handler is stopped by the vote deadline,
+// of 4 s at most. If its process is paused instead, the database ends its transaction within 3.5 s of the last statement.
+const replicaWait = 8 * time.Second
+
+// outwaitReplicas puts the first move off until each such prepare has failed, or is among the [unfencedParts].
+func (s *sharding) outwaitReplicas(ctx context.Context) error {
+	if _, alone := s.store.(shard.DirectStore); alone || s.initial.Shard > 0 || s.outwaited.Load() {
+		return nil
+	}
+	t, err := s.table(ctx)
+	if err == nil && t.Shards() == 1 {
+		return fmt.Errorf("its first move waits until it has served for %v, in case a replica from before the split is still preparing", replicaWait)
+	}
+	return err
 }
 
 // unfencedParts stands in for the drain of parts that were prepared before the store was a shard. Those share no slot and

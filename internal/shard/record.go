@@ -96,3 +96,9 @@ func (s Self) Admit(slot Slot, r Record) error {
 
 // ErrDoubt is a restored shard's answer.
 var ErrDoubt = errors.New("this shard's store was restored or replaced, so it serves no slot until `keelwright shard repair` has compared it with the others")
+
+// ErrNotServed is the answer of a shard that cannot know whether it has been restored.
+var ErrNotServed = errors.New("nothing was changed: a shard knows which slots are its own only while it is served, so update it after keelwright.Start, and before the service ends")
+
+// ErrMoving is a shard's answer to a pause, which would stop a move with some rows in two stores.
+var ErrMoving = errors.New("may have rows that another shard has too: let `keelwright shard add` finish first, or after a restore `keelwright shard repair`")

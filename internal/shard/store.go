@@ -10,10 +10,16 @@ type Store interface {
 	ReadSlots(ctx context.Context) ([][]byte, error)
 }
 
-// A DirectStore is a [Store] that also fences what its program does outside transactions.
+// A DirectStore is a [Store] that only one process can open, and that also fences what its program does outside transactions.
 type DirectStore interface {
-	// DoubtSlots gives it [Self.Doubts].
-	DoubtSlots(doubts func(record []byte) bool)
+	// ServeSlots names the process that has begun to serve it.
+	ServeSlots(Server)
+}
+
+// A Server tells a [DirectStore] whether it has been restored, which only the acceptors know.
+type Server struct {
+	Await  func(context.Context) error // waits until they have answered
+	Doubts func(record []byte) bool    // is [Self.Doubts] from then on
 }
 
 // A Row is one of a slot's rows or claims, in a form that only its kind of store reads.

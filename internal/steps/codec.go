@@ -33,6 +33,7 @@ const (
 
 	flagNoResult = flagFailed // which no instruction has
 	flagLasting  = flagFatal  // likewise. An earlier release passes over it
+	flagSharded  = flagWhole  // which no reply has
 )
 
 // ErrMalformed means that bytes are not what they should be the encoding of.
@@ -85,7 +86,7 @@ func DecodeRequest(b []byte) (Request, error) {
 // Encode returns the reply's bytes.
 func (r Reply) Encode() []byte {
 	b := make([]byte, 1, 8+32*len(r.Receipts)+len(r.Value))
-	b[0] = flag(flagFailed, r.Failure != nil) | flag(flagFatal, r.Fatal) | flag(flagConflict, r.Conflict) | flag(flagFound, r.Found)
+	b[0] = flag(flagFailed, r.Failure != nil) | flag(flagFatal, r.Fatal) | flag(flagConflict, r.Conflict) | flag(flagFound, r.Found) | flag(flagSharded, r.Sharded)
 	b = binary.AppendUvarint(b, uint64(len(r.Receipts)))
 	for _, x := range r.Receipts {
 		b = binary.BigEndian.AppendUint64(appendText(b, x.Service), uint64(x.Replica))
@@ -101,7 +102,7 @@ func (r Reply) Encode() []byte {
 func DecodeReply(b []byte) (Reply, error) {
 	d := decoder{rest: b}
 	flags := d.byte()
-	r := Reply{Fatal: flags&flagFatal != 0, Conflict: flags&flagConflict != 0, Found: flags&flagFound != 0}
+	r := Reply{Fatal: flags&flagFatal != 0, Conflict: flags&flagConflict != 0, Found: flags&flagFound != 0, Sharded: flags&flagSharded != 0}
 	n := d.count()
 	for d.require(n <= MaxReceipts); n > 0 && d.err == nil; n-- {
 		x := Receipt{string(d.text()), protocol.Replica(d.uint64()), Opening(d.uint64()), d.count()}

@@ -57,6 +57,7 @@ type Reply struct {
 	Fatal    bool          // the failure has cost more than this call, so the try cannot commit
 	Conflict bool          // a lock conflict happened on the way, whatever the handler made of it
 	Found    bool          // Value is a result or a record, even if it is empty
+	Sharded  bool          // a first shard has answered Await or Fetch, and others of its service may have parts
 	Value    []byte
 }
 

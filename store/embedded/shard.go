@@ -73,8 +73,22 @@ func (db *DB) ReadSlots(context.Context) (records [][]byte, _ error) {
 	return records, nil
 }
 
-// DoubtSlots is for [keelwright.Serve].
-func (db *DB) DoubtSlots(doubts func(record []byte) bool) { db.doubts.Store(&doubts) }
+// ServeSlots is for [keelwright.Serve].
+func (db *DB) ServeSlots(s shard.Server) { db.server.Store(&s) }
+
+// awaitServer keeps a shard from being updated before it knows whether it has been restored, since a repair could delete the update.
+func (db *DB) awaitServer(ctx context.Context, service string) error {
+	if service == identityService { // which the acceptors are asked about
+		return nil
+	} else if s := db.server.Load(); s != nil {
+		return s.Await(ctx)
+	}
+	_, sharded, err := db.shardOf(service)
+	if sharded {
+		return shard.ErrNotServed
+	}
+	return err
+}
 
 // shardOf returns the name under which a service's rows are kept. If the store is one of its shards, that is the shard's.
 func (db *DB) shardOf(service string) (name string, sharded bool, _ error) {
@@ -95,7 +109,7 @@ func (db *DB) shardOf(service string) (name string, sharded bool, _ error) {
 func (db *DB) checkOwned(record []byte) error {
 	if r, _ := shard.DecodeRecord(record); !r.Phase.Owned() {
 		return ErrOtherShard
-	} else if doubts := db.doubts.Load(); doubts != nil && (*doubts)(record) {
+	} else if s := db.server.Load(); s != nil && s.Doubts(record) {
 		return shard.ErrDoubt
 	} else if r.Phase == shard.Drained { // the switch may have committed
 		return keelwright.ErrConflict

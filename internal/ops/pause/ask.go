@@ -18,6 +18,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/transport"
 )
@@ -196,6 +197,7 @@ func (o *operator) askStores(ctx context.Context, empty bool) error {
 	for name := range o.stores {
 		awaited[name] = errSilent
 	}
+	var moving error // is not waited for, since the pause itself holds a move back
 	if o.ask(ctx, func(tag uint64) func(time.Duration) {
 		sent++
 		names, answered, turn := slices.Collect(maps.Keys(awaited)), maps.Clone(answered), sent
@@ -212,7 +214,10 @@ func (o *operator) askStores(ctx context.Context, empty bool) error {
 		if awaited[a.Service] == nil {
 			return
 		}
-		if err := objection(a, empty); err != nil {
+		if err := objection(a, empty); err == shard.ErrMoving {
+			moving = fmt.Errorf("the service %s %w", a.Service, err)
+			return
+		} else if err != nil {
 			if a.Why == nil || awaited[a.Service] == errSilent { // the service's own word explains more
 				awaited[a.Service] = err
 			}
@@ -222,8 +227,8 @@ func (o *operator) askStores(ctx context.Context, empty bool) error {
 		if _, tooFew := o.lacksMajority(func(via protocol.AcceptorID) bool { return answered[question{a.Service, via}] }); !tooFew {
 			delete(awaited, a.Service)
 		}
-	}, func() bool { return len(awaited) == 0 }) {
-		return nil
+	}, func() bool { return len(awaited) == 0 || moving != nil }) {
+		return moving
 	}
 	name := slices.Min(slices.Collect(maps.Keys(awaited)))
 	return fmt.Errorf("the service %s %w", name, awaited[name])
@@ -240,6 +245,8 @@ func objection(a answer, empty bool) error {
 		return err
 	case r.Failure != nil && r.Failure.Cause == protocol.Invalid:
 		return errors.New("is of a release that cannot pause: upgrade it")
+	case r.Failure != nil && r.Failure.Reason == shard.ErrMoving.Error():
+		return shard.ErrMoving
 	case r.Failure != nil:
 		return fmt.Errorf("cannot read its store: %s", printable.String(r.Failure.Reason))
 	case r.Found && empty:

@@ -4,7 +4,7 @@
 // release. Instead the pause is checked, before the operator's function and after it:
 //
 //  1. Each acceptor that answers gives a stamp, which changes if it accepts a commit for the services, or may have missed one.
-//  2. Each store is then seen to hold no part. Any replica can tell, unless it has been superseded, so it is asked through a majority of each group.
+//  2. Each store is then seen to hold no part, and no copy of another shard's rows. Any replica can tell, unless it has been superseded, so it is asked through a majority of each group.
 //  3. A majority of each group then still has the stamps of step 1.
 //
 // The second check compares with the same stamps. Take a transaction that ever commits. If an acceptor had accepted that by
@@ -105,8 +105,8 @@ func (o *operator) drain(ctx context.Context) error {
 		err := o.askAcceptors(ctx)
 		if err == nil && !slices.ContainsFunc(slices.Collect(maps.Values(o.latest)), func(r protocol.PauseReport) bool { return r.UnderWay > 0 }) {
 			o.first, o.firstLayout = o.latest, o.layout
-			if why = o.check(ctx); why == nil {
-				return nil
+			if why = o.check(ctx); why == nil || errors.Is(why, shard.ErrMoving) {
+				return why
 			}
 		}
 		select {
