@@ -19,6 +19,15 @@ Every find was where something passes beside them. The tests are in `verify/e2e/
 For the first, every drain could have waited for all held parts, as MariaDB's does. But one part in doubt would then stop every move, whatever its slot.
 For the second, letting either shard win would delete commits that may have no other copy.
 
+Four more were closed afterwards. Their tests are in `edges_test.go`.
+
+| what happened | the rule now | what lost |
+| --- | --- | --- |
+| With an acceptor away, a replica from before the split was paused in a prepare. Its slot moved, it went on, the part committed, and the row was deleted. | The first move waits 8 s, by when the database has ended or prepared any such transaction. | Asking the server for its open transactions needs other SQL and privileges in each database. |
+| A restored embedded shard took an `Update` before the acceptors had answered. | `Update` waits for them, and is refused at a shard that is not served. | Waiting there too would hang a program that seeds before it serves. |
+| `Await` for a service returned while another shard held its part, or said that the first may have lost one. | The first shard says that it is one. The client then waits for the rest, and refuses if only they have a record. | Succeeding then would hide a part that the first has lost. |
+| A pause in a move held, and a report saw a row twice. | It is refused at once while a shard has copies, leftovers or doubts. | Waiting cannot end, since the pause holds the move back. |
+
 ## What held
 
 A held part keeps its slot when an embedded store is reopened. Two quick commands for different numbers of shards ended with every row once.
@@ -27,7 +36,8 @@ Commands that were interrupted at random moments left no slot closed. Nothing wa
 ## What is left
 
 - That a SQL store cannot tell whose a row is does not make a limit, since the schema can. The PostgreSQL example now has a trigger that does. MariaDB and MySQL have none.
-- A replica without the setting could be paused in the midst of a prepare, and go on after a slot has moved. That needs the split and the move both within its transaction's vote deadline. It was not reproduced.
-- Until the acceptors have answered, a restored embedded shard does not know that it was restored, and takes an `Update`. Refusing would stop a program that seeds its store before it serves.
+- A replica that is paused before a part's first statement has no transaction for the database to end. The shard vetoes that part when an acceptor asks it, but a coordinator that is cut off does not ask.
+  To close that, every prepare would have to look for slots, which would cost every service without shards, and which an earlier release does not do.
+- An embedded store without records of slots cannot know, before `Start`, that it will be a shard. Refusing its `Update` would stop every program that seeds its store before it serves.
 - `Await` must still be given the shards' names. An id does not show them, and a shard with no record may have lost its part.
   The first fix (`35083f81`) took a result from any shard, and kept none at any that had only the key. The audit showed that a restore of one shard then changed what was said of another.
