@@ -62,12 +62,22 @@ func (l *listener) makeRoom(now time.Duration, host netip.Addr, r rank) bool {
 		case x.expects == kindFinish && now-x.steppedAt < finishWait: // it is half paid for
 		case hostIsFull && x.addr.Addr() != host:
 		case now-x.heardAt >= abandonedAfter, !hostIsFull && l.perHost[x.addr.Addr()] >= enough:
-			l.e.stats.HandshakesShed++
-			l.forget(x)
+			// Only its rank may have kept the newcomer out, and then no live dialer need give way.
+			if now-x.heardAt >= abandonedAfter || len(l.byID) >= l.e.port.share(maxPending) {
+				l.e.stats.HandshakesShed++
+				l.forget(x)
+			}
 			return true
 		}
 	}
 	return false
+}
+
+// inCrowd reports whether a late answer from this listener is more likely to be in a queue than lost. The handshake that
+// follows such a session repeats itself slowly: a listener can tell nobody to wait until it has read their repeats.
+// Listeners are few, and all the others wait for them, so they keep the usual pace.
+func (d *dial) inCrowd() bool {
+	return d.e.listener == nil && d.session.peerFlags&flagCoalescing != 0 && d.session.lossOut <= maxCrowdedLoss
 }
 
 func isFirstPiece(piece []byte) bool { return len(piece) > 0 && piece[0] == 0 }

@@ -30,6 +30,7 @@ type dial struct {
 	urgent    bool    // locks may be waiting for it: it has had a session, or was hurried
 	mayLinger bool    // it has had a session, and has not been hurried since; see linger.go
 	renewing  bool    // the session is to be replaced
+	crowded   bool    // the last session ended with the listener short of CPU, on a link that lost little; see crowd.go
 	refusal   refusal // that ended the last session, if any
 	fallback
 }
@@ -108,6 +109,9 @@ func (d *dial) resendAt(leastGap time.Duration) time.Duration {
 	if d.served() && !d.answered() {
 		return (x.sentAt + slowKnockGap).Truncate(keepalive / 2) // to share a keepalive's wake-up
 	}
+	if d.crowded {
+		leastGap = max(leastGap, crowdedFlightGap)
+	}
 	return max(x.calledAt, x.sentAt+max(leastGap, min(minFlightGap+(x.sentAt-x.began)/16, maxFlightGap)))
 }
 
@@ -134,7 +138,7 @@ func (d *dial) receive(now time.Duration, from netip.AddrPort, k kind, body, pac
 		return x.wait(now, body)
 	case k != x.expects || len(body) < cookieSize:
 		return false
-	case k == kindCookie && d.takesCookie(from) && !d.lingers(now):
+	case k == kindCookie && d.takesCookie(now, from) && !d.lingers(now):
 		x.cookie, x.began = cookie(body), now
 		x.handshake = d.e.cfg.Handshaker.Dial(d.serverName)
 		d.step(now, nil, kindReply)
@@ -173,7 +177,7 @@ func (d *dial) confirm(now time.Duration, packet []byte) bool {
 	}
 	d.abandon()
 	d.noteSession(addr)
-	d.mayLinger = false
+	d.mayLinger, d.crowded = false, false
 	s, old := newSession(d.e, now, id, addr, keys), d.session
 	s.dial, s.began, d.session, d.failures, d.renewing = d, began, s, 0, false
 	if d.e.establish(now, s, keys.Peer); old != nil {
@@ -198,7 +202,7 @@ func (d *dial) fail(now time.Duration, err error) {
 func (d *dial) sessionEnded(now time.Duration) {
 	d.urgent, d.mayLinger, d.retryAt = true, true, now+minRedialGap
 	d.noteRefusal(now, d.session.refusal)
-	d.session = nil
+	d.crowded, d.session = d.inCrowd(), nil
 }
 
 func (d *dial) abandon() {

@@ -60,7 +60,11 @@ func (d *dial) knock(now time.Duration) {
 	if d.e.streams == nil || d.served() {
 		return
 	}
-	if d.tcpLead > 0 || now >= max(x.began+tcpAfter, d.tcpKnockAt) {
+	alone := tcpAfter
+	if d.crowded {
+		alone = crowdedTCPAfter
+	}
+	if d.tcpLead > 0 || now >= max(x.began+alone, d.tcpKnockAt) {
 		d.tcpKnocked, d.tcpKnockAt = true, now+slowKnockGap
 		d.e.sendControl(tcpAddr(d.addr), kindKnock, x.id, x.cookie[:])
 	}
@@ -75,8 +79,9 @@ func (d *dial) warn(err error) {
 }
 
 // takesCookie reports whether the handshake should go the way that a cookie came.
-func (d *dial) takesCookie(from netip.AddrPort) bool {
-	if !OverTCP(from) {
+func (d *dial) takesCookie(now time.Duration, from netip.AddrPort) bool {
+	if !OverTCP(from) { // a dialer that lingers goes on knocking, and must not count those knocks for TCP
+		d.attempt.addr, d.tcpLead, d.tcpKnocked, d.tcpKnockAt = d.addr, 0, false, now+slowKnockGap
 		return true
 	}
 	if d.tcpKnocked { // a listener that was paused answers many knocks at once

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -40,5 +41,17 @@ func TestOnlyADialerThatCanDoWithoutAListenerTakesItsTime(t *testing.T) {
 		if first != c.first || last != c.last {
 			t.Errorf("%s waits for %v to %v, and should wait for %v to %v", name, first, last, c.first, c.last)
 		}
+	}
+}
+
+func TestADialerThatLingersStaysOnUDPWhileBothAnswer(t *testing.T) {
+	t.Parallel()
+	addr := netip.MustParseAddrPort("10.0.0.2:2")
+	d := &dial{e: &Endpoint{streams: new(streams)}, addr: addr, attempt: &exchange{addr: addr}}
+	for now := time.Duration(0); now < yieldingLinger; now += minFlightGap {
+		if d.knock(now); d.takesCookie(now, tcpAddr(addr)) {
+			t.Fatalf("it chose TCP after %v", now)
+		}
+		d.takesCookie(now, addr)
 	}
 }
