@@ -40,6 +40,29 @@ We first called dialers back at 20,000 a second. That is over three times what f
 
 A process beyond a bound on sessions used to finish a handshake, be hung up on, and dial again after 10 ms, with no word of why. The goodbye now has the reason, and it waits a second.
 
+## Repeats, on real sockets
+
+At 4,000 a second, `scenarios/fleet.toml` settled 7.8 to 9.4 s after a blackout at `8e394f71`, and 5.4 to 7.1 at `b1bb3c70`, in three runs each. We counted packets by kind in each second, and found four faults.
+
+- **Dialers filled the queue that they waited in.** Each repeated its flight every 20 to 80 ms, and a listener can tell nobody to wait until it has read that. They sent up to 228,000 packets of hellos a second, while under 200 sessions began.
+  A service or client whose last session ended with the acceptor coalescing, and under 16% loss, now repeats every 200 ms.
+- **TCP went past that queue,** so it seemed to be the only protocol that worked. Most new sessions began there, and each then needed a second handshake to go back. Such a dialer now knocks over UDP alone for 600 ms, and its eight knocks over TCP take 1.6 s.
+- **A dialer that lingered counted knocks for TCP although UDP answered them too.** That moved sessions to TCP after a mere restart. A cookie over UDP now clears the count.
+- **A client could displace a service's handshake while three quarters of the places were free.** It now takes a free one.
+
+These are two alternating runs of each, on 32 cores whose host withheld a tenth to a sixth of the CPU. They lasted 14 s, with the restart at 1 s and the blackout at 8. The faults are that close together, and one control was
+failing bookings from its first second, so the figures cannot be compared with those above. The four changes were not timed apart.
+
+| | before | after |
+| --- | --: | --: |
+| settling, s | 21.2, 18.1 | 6.5, 7.1 |
+| violations | 19,917, 10,642 | 81, 603 |
+| bookings of 55,567 that failed | 48,754, 31,682 | 23,267, 25,922 |
+| of those, with an unknown outcome | 17,492, 8,208 | 0, 0 |
+| sessions that began on TCP after a fault | about 6,000, 7,500 | 0, 0 |
+
+In a profile of a blackout with 500 endpoints, TLS took 1.25 ms of CPU for both ends of a handshake, and 27% of all the CPU. The checks of a service's commits and boards did not show.
+
 ## Periodic work
 
 | 400 services of 30 replicas, 4,000 clients, 5,000 bookings a second | before | after |
@@ -79,9 +102,9 @@ Most bookings need one of the zone's services, which take that second to start.
 
 - **`scenarios/fleet.toml` needs more than 32 cores.** In a shortened copy, at `6b5bc779` as before it, all the cores were busy, about four bookings in five failed before any fault, and P4 was broken by 5 to 7 s.
   On four crowded cores, a part cost an endpoint that cannot batch about 280 µs. All 4,000 endpoints did not start on four cores within a minute.
-- **At 4,000 a second it recovers more slowly than before.** Those runs kept about 25 of the 32 cores busy, with a p99 of 31 to 41 ms before any fault. In three each, a blackout settled after 7.8 to 9.4 s at `8e394f71`, and 5.4 to 7.1
-  at `b1bb3c70`. Both failed bookings when one acceptor returned. The cause is not known, and much else lies between those commits. One suspect is the fallback to TCP: with 1,000 endpoints a blackout opened hundreds of
-  connections, and 197 sessions of that run began on TCP and then moved, at two handshakes each. Another is that starved dialers now keep their places for longer.
+- **At 4,000 a second it still breaks P4, by 1.5 to 2 s.** The load alone keeps about 20 cores busy, the sessions take five or six seconds to return, and a restart still fails 2,000 to 3,700 bookings. We have not tried having a service
+  shake hands with one acceptor first, or slowing the probes of dead acceptors, which reach 180,000 a second. A process with no session also parses its profile again each second, which was 7% of the services' CPU in that profile.
+- **The slow repeats go by the last session.** A fleet's first start has none, and still sends 200,000 packets of hellos a second. If heavy loss begins just as a crowded acceptor restarts, each lost flight costs 200 ms. We did not run that.
 - **Packets.** In virtual time that fleet's p99 is 9.7 ms at 30,000 a second, but each of three acceptors' links takes 3.1 of its 4 threads, so a restart failed 5% of the bookings. At 20,000 it fails none.
 - **A quick release.** When the fleet of 16,000 doubled within eight seconds, every process got in, but 39% of those seconds' bookings were refused as busy. Each newcomer has every replica sent a whole board.
 - **4,000 names.** The longest part of a checkpoint took 15 and 23 ms under load. We suspect the copying of commits that no mark covers yet, and did not confirm it.
