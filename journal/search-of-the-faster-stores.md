@@ -14,12 +14,18 @@ The price is about 25 bytes for each use, and that an abort waits for an operato
 
 **A guard that failed let everything through.** While the table or its key had another name, a held row could be replaced. Such a guard now keeps all the table's rows and unique keys in place, but only while one is held there.
 
-**Two committed parts can hold a row against each other.** That is still open, under [sql-52](bugs/sql-52-the-application-blocks-an-outcome.md).
+**Two committed parts could hold a row against each other,** if both took from it and each one's `Confirm` deleted it. The log did not say that the other had committed.
+A commit that fails now leaves a row in `keelwright_locks`, and its take no longer keeps the row from another commit. It still does from everyone else (`TestCommittedPartsDoNotHoldARowAgainstEachOther`).
+
+**A session with `session_replication_role = replica` passed the guard and left no trace,** so an abort undid the new row. The guard of held rows is now `ENABLE ALWAYS` (`TestAHeldRowStaysInPlaceUntilItsOutcome`), which only the table's owner can set.
+`ENABLE TRIGGER ALL` undoes that, so nothing is reserved after it until `Migrate` or `Open` has run.
+A logical subscriber that was cloned from the primary replays an abort's `DELETE` before the log's row, so the guard stands aside for a subscription that copies the log too (`TestTheGuardLetsASubscriberCopyTheStore`).
+To stand aside for every subscription would let one that feeds a live store replace its held rows.
 
 ## What we did not close
 
-A session with `session_replication_role = replica` passes the guard and leaves no trace. `ENABLE ALWAYS` would stop it. But it would also stop a logical subscriber that was cloned from the primary,
-which replays an abort's `DELETE` before the log's row. And `ENABLE TRIGGER ALL` undoes it. A deferred trigger might do better, so this is an assumption, and no proof of a limit.
+A batch of `28b0bb78` passes the guard during an upgrade, since it does not say which statements are the store's own. The other guards still trust the replica role.
+Outcomes that delete each other's held rows still wait for each other if one is an abort, or both rows are claims ([sql-52](bugs/sql-52-the-application-blocks-an-outcome.md)).
 
 ## What held, by reading alone
 

@@ -10,7 +10,7 @@
 Both rest on the server's own checks of keys, so they hold at any isolation level, and the application never takes the store's lock.
 
 **What is left.** A key has no guard if it is newer than `Open`, or a default or a trigger sets one of its columns. A `Custom` or a trigger inside a batch can still take a held key. A trigger that counts rows, or a `Confirm` that raises an error, is the application's own code refusing.
-If two parts took from one row and each one's `Confirm` deletes it, the guard of held rows refuses both, since the log does not say that the other has committed (`TestCommittedPartsDoNotHoldARowAgainstEachOther`). A trial finds that unless the statement's condition comes true after both votes.
+If two outcomes each delete a row that the other's part holds, the guard of held rows refuses both (no test). That is [fixed](../search-of-the-faster-stores.md) only where both are commits and the row was taken from.
 A new constraint is checked only against rows in the table, and a held row that was there would be seen by readers, which is what `Claim` does. To refuse the change otherwise takes a lock that outlasts the batch, which is `store/postgres`, or an event trigger, which needs a superuser.
 
 **Tried.** An event trigger that refuses a change of schema while a part is held. It kept out the constraint, but also a harmless new column, so a service that always holds some part could never be migrated. A migration cannot wait there either, since it has the table that the outcomes need.

@@ -101,9 +101,9 @@ func (e *effect) pinsIn(oid string) string {
 	return fmt.Sprintf(`FROM pg_trigger g WHERE g.tgrelid = %s AND g.tgname IN ('%s', '%[2]s_all')`, oid, e.Pin.Name)
 }
 
-// IsPinnedIn is a condition that holds if both are there, and enabled.
+// IsPinnedIn is a condition that holds if both are there, and enabled for every session.
 func (e *effect) IsPinnedIn(oid string) string {
-	return "(SELECT count(*) = 2 " + e.pinsIn(oid) + " AND g.tgenabled IN ('O', 'A'))"
+	return "(SELECT count(*) = 2 " + e.pinsIn(oid) + " AND g.tgenabled = 'A')"
 }
 
 // OriginAt is the origin's place among the arguments. It follows the values, and a take's amount.

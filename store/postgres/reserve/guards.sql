@@ -41,12 +41,21 @@ in a batch or outside. No other row can then have that key.
 
 The guard asks the log, so it needs no hash, and knows of any release's parts. A batch writes the row and the log together. So whoever has
 changed the row sees that the part is held, at any isolation level. TRUNCATE alone removes rows that its snapshot does not show.
+
+It runs whatever the session_replication_role, except for a subscription that copies the log too, and so replays what the guard has allowed.
+A part that has committed gives nothing back, so its take does not keep the row from another commit. Each could otherwise wait for the other.
 */ -}}
 IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}') THEN
 CREATE OR REPLACE FUNCTION {{.Schema}}.keelwright_parse_{{.Name}}{{template "parser"}};
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
 BEGIN
 	{{- with .Effect}}
+	IF current_setting('session_replication_role') = 'replica' THEN
+		IF EXISTS (SELECT FROM pg_stat_subscription s JOIN pg_subscription_rel r ON r.srsubid = s.subid
+			WHERE s.pid = pg_backend_pid() AND r.srrelid = to_regclass('keelwright_log')) THEN
+			RETURN NULL;
+		END IF;
+	END IF;
 	-- The regclass has the session plan this again when the table is altered.
 	IF {{literal .Table}}::regclass IS NOT NULL AND TG_OP = 'UPDATE'{{range .Key}} AND NEW.{{.Column}} = OLD.{{.Column}}{{end}} THEN
 		RETURN NULL;
@@ -55,6 +64,10 @@ BEGIN
 	ELSIF EXISTS (SELECT FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w,
 			(SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
 		WHERE {{literal .Table}}::regclass IS NOT NULL AND encode(uses.part, 'hex') IS DISTINCT FROM current_setting('keelwright.part', true)
+		{{- if eq .Kind "take"}}
+		AND NOT EXISTS (SELECT FROM keelwright_locks l
+			WHERE current_setting('keelwright.step', true) = 'confirm' AND l.key = {{template "key of commit" "uses.part"}} AND l.part = uses.part OFFSET 0)
+		{{- end}}
 		AND CASE WHEN TG_OP = 'TRUNCATE' OR {{template "matches" .}} THEN NOT {{template "has another origin" .}} END) THEN
 		{{template "refuse change" .}};
 	END IF;
@@ -76,8 +89,18 @@ END ${{.Name}}$;
 {{template "triggers" .}}
 
 DECLARE
+	one record;
+BEGIN
+	FOR one IN SELECT tgrelid::regclass AS relation, tgname FROM pg_trigger WHERE tgname IN ('{{.Name}}', '{{.Name}}_all') AND tgenabled = 'O'
+		AND {{literal .Effect.Table}}::regclass IN (SELECT tgrelid::regclass UNION SELECT pg_partition_ancestors(tgrelid)) ORDER BY tgrelid
+	LOOP
+		EXECUTE format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I', one.relation, one.tgname);
+	END LOOP;
+END;
+
+DECLARE
 	maker regrole := {{template "maker" .}};
-	needed text[] := ARRAY(SELECT {{literal .Schema}} || '.keelwright_' || unnest('{held, log, reserved}'::text[]));
+	needed text[] := ARRAY(SELECT {{literal .Schema}} || '.keelwright_' || unnest('{held, locks, log, reserved}'::text[]));
 BEGIN
 	IF EXISTS (SELECT FROM unnest(needed) AS n WHERE NOT has_table_privilege(maker, n, 'SELECT')) THEN
 		RAISE insufficient_privilege USING MESSAGE = format('the guard runs as the role that made it: run GRANT SELECT ON %s TO %s', array_to_string(needed, ', '), maker);

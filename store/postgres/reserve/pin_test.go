@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -52,6 +52,8 @@ func TestAHeldRowStaysInPlaceUntilItsOutcome(t *testing.T) {
 			h.Do(c.after + ";")
 			for _, change := range []string{replaceQuay, `UPDATE quays SET id = '3' WHERE id = '1'`, `TRUNCATE quays`} {
 				_, err := h.Exec(adjusting + change)
+				h.want(err, errFailed, pinned)
+				_, err = h.Exec(`SET LOCAL session_replication_role = replica; ` + change)
 				h.want(err, errFailed, pinned)
 			}
 			h.Do(adjusting + `UPDATE quays SET id = id; UPDATE quays SET id = '4' WHERE id = '2'; DELETE FROM quays WHERE id = '4'`) // the control
@@ -217,7 +219,8 @@ func TestNothingIsClaimedWhileItsGuardIsOff(t *testing.T) {
 	h.Do(`ALTER TABLE quays DISABLE TRIGGER USER`)
 	h.want(h.send(2, "2"), errFailed, "enable its triggers")
 	h.Do(`ALTER TABLE quays ENABLE TRIGGER USER`)
-	h.ok(h.send(3, "2"), h.commit(1))
+	h.want(h.send(3, "2"), errFailed, "call Migrate") // a session in the replica role would still pass
+	h.ok(reserve.Migrate(t.Context(), h.DSN, quays), h.send(4, "2"), h.commit(1))
 }
 
 func TestAGuardThatCannotCompareKeysKeepsEveryRowWhileOneIsHeld(t *testing.T) {
@@ -246,14 +249,61 @@ func TestAGuardThatCannotCompareKeysKeepsEveryRowWhileOneIsHeld(t *testing.T) {
 }
 
 func TestCommittedPartsDoNotHoldARowAgainstEachOther(t *testing.T) {
-	knownbug.Fails(t, "sql-52")
 	retire := &reserve.Custom{Name: "retire", Confirm: `DELETE FROM quays WHERE id = $1 AND n = 0`}
 	h := emptyHarbor(t)
 	h.Do(quayTable, `INSERT INTO quays VALUES (1, 3)`)
 	h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 1, id); hold.Run(retire, id) }, quayRoom, retire)
 	h.ok(h.send(1, "1"), h.send(2, "1"))
 	h.Do(adjusting + `UPDATE quays SET n = n - 1`)
-	_ = h.commit(1) // it must wait, since the other may yet abort
+	h.want(h.commit(1), keelwright.ErrConflict, pinned) // the other may yet abort
 	h.ok(h.commit(2), h.commit(1))
 	h.wantNumber(`SELECT count(*) FROM quays`, 0)
+}
+
+func TestACommitThatWaitsKeepsItsRowFromTheApplication(t *testing.T) {
+	retire := &reserve.Custom{Name: "retire", Confirm: `DELETE FROM quays WHERE id = $1 AND n = 0`}
+	h := emptyHarbor(t)
+	h.Do(quayTable, `INSERT INTO quays VALUES (1, 3)`)
+	h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 1, id); hold.Run(retire, id) }, quayRoom, retire)
+	h.ok(h.send(1, "1"), h.send(2, "1"))
+	h.Do(adjusting + `UPDATE quays SET n = n - 1`)
+	h.want(h.commit(1), keelwright.ErrConflict, pinned)
+	h.ok(h.abort(2))
+	_, err := h.Exec(adjusting + replaceQuay)
+	h.want(err, errFailed, pinned)
+	h.ok(h.commit(1))
+	h.wantNumber(`SELECT count(*) FROM keelwright_locks`, 0)
+}
+
+// It replays an abort's DELETE before the log's row, while its copy of the log still says that the row is held.
+func TestTheGuardLetsASubscriberCopyTheStore(t *testing.T) {
+	h := emptyHarbor(t)
+	start := func() (*sql.DB, string) {
+		server, err := localdb.New(localdb.Postgres, "wal_level=logical")
+		h.ok(err)
+		t.Cleanup(func() { h.ok(server.Close()) })
+		h.ok(server.Create("port"))
+		db, err := server.Open("port")
+		h.ok(err)
+		t.Cleanup(func() { h.ok(db.Close()) })
+		_, err = db.Exec(quayTable)
+		h.ok(err, reserve.Migrate(t.Context(), server.DSN("port"), quays))
+		h.DSN = server.DSN("port")
+		return db, server.Dir
+	}
+	subscriber, _ := start()
+	primary, dir := start()
+	var source string
+	h.ok(primary.QueryRow(`SELECT format('host=%s port=%s user=%s dbname=%s', $1::text, current_setting('port'), user, current_database())`, dir).Scan(&source))
+	_, err := primary.Exec(`ALTER TABLE keelwright_reserved REPLICA IDENTITY FULL; CREATE PUBLICATION port FOR TABLE quays, keelwright_log, keelwright_reserved`)
+	h.ok(err)
+	_, err = subscriber.Exec(`CREATE SUBSCRIPTION port CONNECTION '` + source + `' PUBLICATION port WITH (copy_data = false)`)
+	h.ok(err)
+	h.serve(claimQuay, quays)
+	h.ok(h.send(1, "1"), h.abort(1), h.send(2, "2"))
+	sqltest.Eventually(t, "the subscriber has only the second claim", func() bool {
+		var sum int
+		h.ok(subscriber.QueryRow(`SELECT coalesce(sum(id), 0) FROM quays`).Scan(&sum))
+		return sum == 2
+	})
 }
