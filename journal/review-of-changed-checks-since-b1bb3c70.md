@@ -18,7 +18,7 @@ That is [core-280](bugs/core-280-a-process-keeps-an-abort-to-itself.md), which n
 
 | check | what was lost | why it stays |
 | --- | --- | --- |
-| `TestNobodyGetsTheKeyOfAHeldClaimWhoseRowHasGone` | It is gone. If a session with `session_replication_role = replica` removes a held row, an ordinary one can now take its key, and the abort then deletes that row. We saw it do so. | A guard that keeps the row has replaced the lock on its key, so the old test fails. The guarantees list such a session as an assumption. |
+| `TestNobodyGetsTheKeyOfAHeldClaimWhoseRowHasGone` | It is gone. If a session with `session_replication_role = replica` removes a held row, an ordinary one can now take its key, and the abort then deletes that row. We saw it do so. | A guard that keeps the row has replaced the lock on its key, so the old test fails. That guard has [since been made](search-of-the-faster-stores.md) to refuse such a session too. |
 | `TestImportsPointDown` | `participant` and `flow/routing` may import `fewmap` and `spare`. | They need them, and both are held to the core's rule. |
 | `verify/fleet`'s shards and bookings | After a failing run, an acceptor got five shards with an allowance each, and a booking came to wait a second for an acceptor. | The harness was wrong. Both now match the product (`ShardsFor`, `Client.Choose`), and its test's limits are unchanged. But the product changed at the same time, and the real `fleet.toml` still fails, so a pass here shows little. |
 | `verify/fleet`'s starts | A fleet starts at 2,000 processes a second, where it took two seconds in all. That is four times gentler for 16,000. | It is four times harder for the test's thousand, and the journal gives the rate. |
