@@ -99,22 +99,25 @@ func (c *reportCounter) Send(_ protocol.Peer, m protocol.Message) {
 func TestARegisterThatTakesACommitAfterItWasReadDoesNotCount(t *testing.T) {
 	part, ballot := protocol.Part{Service: "yard"}, protocol.Ballot{Round: 2, Owner: 1}
 	commit := protocol.Register{Promised: ballot, Accepted: ballot, Outcome: protocol.Committed}
-	for aborts, want := range map[bool]int{false: 1, true: 0} {
+	for abort, want := range map[string]int{"none": 1, "being obeyed": 0, "failed in the store": 0} {
 		c := &reportCounter{}
 		p := New(3, c, c, nil)
 		p.Connected(0, 1, protocol.Identity{Role: protocol.RoleAcceptor})
 		p.add(part, waiting).vote = &protocol.Vote{Prepared: true}
-		if aborts {
+		if abort != "none" {
 			p.onDecision(protocol.Decision{ID: part.ID, Outcome: protocol.Aborted, Why: protocol.Why{Presumed: true}})
 		} else {
 			p.recover(part, protocol.Register{}, 0)
 		}
 		p.onInquiry(0, protocol.Inquiry{Service: part.Service, Raise: commit})
 		p.Recovered(0, part, protocol.Record{State: protocol.PartHeld}, true)
+		if abort == "failed in the store" {
+			p.Finished(0, part, false)
+		}
 		p.Recovered(0, part, protocol.Record{State: protocol.PartHeld, Register: commit}, true)
 		p.Tick(0)
 		if p.Synced(0); c.reports != want {
-			t.Errorf("with an abort %v: %d reports, want %d", aborts, c.reports, want)
+			t.Errorf("abort %s: %d reports, want %d", abort, c.reports, want)
 		}
 	}
 }
