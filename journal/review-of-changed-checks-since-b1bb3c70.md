@@ -1,6 +1,6 @@
 # A review of the checks that changed since b1bb3c70
 
-A test may be replaced only by one as strict, and somebody else must check that. The reviewer wrote none of these changes, and worked from the diff.
+A test may be replaced only by one as strict, and somebody else must check that. The reviewer wrote none of these changes, and worked from the diff up to `0018641c`.
 A verdict is from reading, unless it gives a result. New tests were reviewed only for what was changed after their first commit.
 
 ## Seed 91 of `TestRandomSchedules`
@@ -11,7 +11,7 @@ It also excused a lost commit, and a service with one process, neither of which 
 To call the case a known issue was right. It takes more bad disks than the guarantees allow, and it is no limit, since the process was in reach. But its description was too narrow: it needed no second replica,
 so to ask every replica would not have closed it. A scripted power cut split a transaction with one process for each service.
 
-The system has since been fixed for that seed (`068cb220`), and the oracle is again that of b1bb3c70, byte for byte. A store that *fails* to discard its part still splits the transaction.
+The system has since been fixed for that seed (`068cb220`), and the oracle is again that of b1bb3c70, byte for byte. 1,100 seeds of that harm passed with it. A store that *fails* to discard its part still splits the transaction.
 That is [core-280](bugs/core-280-a-process-keeps-an-abort-to-itself.md), which now has a marked test.
 
 ## Still looser
@@ -24,6 +24,7 @@ That is [core-280](bugs/core-280-a-process-keeps-an-abort-to-itself.md), which n
 | `verify/fleet`'s starts | A fleet starts at 2,000 processes a second, where it took two seconds in all. That is four times gentler for 16,000. | It is four times harder for the test's thousand, and the journal gives the rate. |
 | The audit's rule against a refusal for a stall | It excuses a service between its store's loss and its stop, if those are under 2 s apart. | The rule was wrong, since such a store may take no work. |
 | The audit's `word-is-a-line` | It was new, failed, and was withdrawn with the guide's sentence. Ids from up to 0.4 s before an operator's word were prepared after it. | That withdraws a promise. Safety needs only that nothing is prepared in an epoch which was given up, which a test, the model and a planted bug check. |
+| The audit's wait for `shard add` | After a mover timed out on an overloaded machine, its bound on the whole became one on each move. A slow but steady mover now passes. | No total time is promised, and a stall is caught four times sooner. The old bound was not tried again on a quiet machine. |
 | `TestAwaitGivesAServicesResultWhicheverShardHasIt` | Its successor names the second shard when the first has no part. | To look in every shard broke the audit's `result-kept`. `Await` is documented to need those names. |
 | The SQL stores' "work is at one replica" | A step at another replica may be refused by its first call, and not by `Begin`. | PostgreSQL now opens its transaction with that call. |
 | `TestCommitsAreBoundedThoughNoMarkIsHeardOf` | Nothing drops a commit that no mark covers. | That hid losses. Its successors demand that a full list refuses work. |
@@ -53,7 +54,8 @@ Each of these passes.
   Its proxy passes no packets over TCP in the old ones, so their cuts still cut.
 - **The simulator** also excuses no second stop, and checks lost keys. Its queue and handshake only moved. The models keep their invariants.
 - **Two transcripts** have a returning service obey a saved order sooner. No client is told, as before.
-- **Tighter:** the costs of a part in PostgreSQL and through the agent, receipts, the replaced machine that comes back, and `TestCallersWhoWantTheSameRowsAllCommit`, none of whose cases may fail now.
+- **Tighter:** the costs of a part in PostgreSQL and through the agent, receipts, the replaced machine that comes back, a late commit in a register, the guard of held rows, and `TestCallersWhoWantTheSameRowsAllCommit`, none of whose cases may fail now.
 - **Ports to a new interface,** with the same assertions: history, metrics, the console, relays, the pipeline, the log, the wire, the embedded store, the tutorial, and the harnesses of the examples and the languages.
+- **The reservations' test beside a snapshot** makes the same dead rows by another statement.
 - **The other planted bugs** moved with their code, and plant the same fault or its nearest equivalent. They were not run for this review.
 - **`verify/libraries`** compared other transports and codecs. **`verify/versus`** changes one setting of MySQL, for the floor and the store alike.
