@@ -85,9 +85,9 @@ func bookBesideASnapshot(t *testing.T, duration time.Duration, versions int) {
 	defer dump.Rollback()
 	_, err = dump.Exec(`SELECT`)
 	h.ok(err)
-	if versions > 0 { // deleted rows with its key cost a lookup the same, and are quick to make with no index and no triggers
+	if versions > 0 { // deleted rows with its key cost a lookup the same, and are quick to make while there is no index
 		h.Do(`ALTER TABLE vessels DROP CONSTRAINT vessels_pkey CASCADE`,
-			fmt.Sprintf(`INSERT INTO vessels SELECT 0, -1 FROM generate_series(1, %d)`, versions), `SET LOCAL session_replication_role = replica; DELETE FROM vessels WHERE free < 0`,
+			fmt.Sprintf(`INSERT INTO vessels SELECT 0, -1 FROM generate_series(1, %d)`, versions), adjusting+`DELETE FROM vessels WHERE free < 0`,
 			`UPDATE vessels SET free = free WHERE name = '0'`, `ALTER TABLE vessels ADD PRIMARY KEY (name)`, `ALTER TABLE bookings ADD FOREIGN KEY (vessel) REFERENCES vessels`)
 	}
 
