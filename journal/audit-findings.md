@@ -798,7 +798,7 @@ The rest apply only to new scenarios.
 | In an even group, no service is waited for. | Stricter. | |
 | `…hot-row` may refuse as busy. | Looser, and justified. | P3 allows it under overload. Nothing checks that there is one, or bounds the share refused. |
 
-The two rules in bold are still to be tightened.
+The two rules in bold [have since been tightened](#shards-pauses-tcp-and-keys).
 
 ### The repeat after the last fixes, at 4e0254f1
 
@@ -818,6 +818,78 @@ The other three `libraries-…` that had failed did not run. Nor did check-10's 
 
 A separate script checked most of what the two loose rules skip, in the records of `steps-last-commits-lost` and `steps-last-commits-lost-6`. It covered 249 bookings with a part that may have been lost, their 871 calls, and 29 calls of `Await` for such parts.
 No lost part was confirmed, no other part was missing or doubled, no call got an id that had not committed, and no try that committed was called aborted or refused.
+
+### Shards, pauses, TCP and keys
+
+28 scenarios and eight rules were added for what came after b1bb3c70. Each rule failed on a bug that was planted in real processes. The bugs of one row were in the same build, often beside those of other rows.
+
+| planted | scenario and seed | caught by |
+| --- | --- | --- |
+| A restored shard serves, keys stay behind, a redirect is not followed, and work without `By` is taken. | `sql-shards-restored`, 2325122006 | 259 `repair-first`, 1,145 `one-owner`, 453 `one-commit`, 158 `redirected`, 28 `needs-by` |
+| A pause ignores commits and restarts. | `pause-operator`, 2873473297 | 8,799 `books-balance` |
+| A pause needs every acceptor. | `pause`, 3034844571 | 3 `pause-holds` |
+| A stalled connection is kept ten seconds longer. | `tcp-connections`, 2813525861 | 2 `work-resumes` |
+| A session on TCP never tries UDP. | `tcp-and-udp`, 3941410117 | 3 `back-on-udp` |
+| Keys last only for the cluster's retention. | `key-retention`, 4047901869 | 372 `one-commit`, 106 `result-kept` |
+| A part that claims a key votes without being shown. | `key-lost-unseen`, 1492367653 | 23 `one-commit` |
+| A word gives up no epoch. | `lost-after-word`, 2276800195 | 82 `needs-no-operator` |
+| A service confirms a part that it has lost. | `steps-lost-after-word`, 983423111 | 65 `read-your-writes` |
+
+The first `key-lost-unseen` caught nothing. It paused the clients before the cut, and they then sent the lone acceptor no booking.
+
+**What they found.**
+
+- A repeat of `Run` with a key and `ReadYourWrites` returned *unknown* once the cluster's retention had passed, though the key's had not (`sql-key-retention`, 3021207025). A reader found it too. It is fixed, and the seed passes.
+- A `Lookup` waited out a pause if the same client had a `Submit` of that id which the pause held back (`pause-operator`, 795635192). The two shared one request. It is fixed.
+- The guide said that a restored service takes no part in a transaction whose id is from before the operator's word. It does, for ids from a few tenths of a second before (`lost-after-word`, 3108330225, and other runs). Safety does not rest on that, so the sentence was corrected.
+- Under load, `shard add` on MariaDB falls to between one and four slots a move, each closed for 0.3 to 0.7 s. Half the slots took over two minutes on crowded cores. The cause was not traced.
+- `steps-chaos` with seed 3877114800 fails `no-needless-wait` over UDP as over TCP. An acceptor of three and two services were out, so it is [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md). The rule stays stricter than the documents.
+
+**Changes to the checker.** Nobody else has checked these yet.
+
+| change | it is | why |
+| --- | --- | --- |
+| `Await` of a booking is held to the ledger after a loss too. | stricter | Only a part that may have nothing but the key, or whose entry cannot be told from another commit's, is still skipped. |
+| `excusedByLoss` and `keptRuns` are gone. A loss excuses only a part that the ledger does not show, and only that commit's. | stricter | Later calls are checked for their ids, results and errors. |
+| No second stop is allowed after a word. Two of the checker's tests now demand that. | stricter | The guide no longer allows one. |
+| `stalls-cost-time` allows a refusal that names a service between its store's loss and its stop, if that comes within two seconds. | looser | The rule was wrong in `sql-steps-lagging-standby`: T14 forbids that service any work. The seed 862990900 now passes. |
+| The new rule `word-is-a-line` was withdrawn after it had failed. | looser | It checked only the sentence above. `loss-refused` checks that a word covers no later loss. |
+| A `Submit` may wait out a pause even if another copy of it has reached a service. | looser, after failures of `pause` and `pause-operator` | The guide says that `Submit` waits. The first rule took the other copy for this one. |
+| `shard add` must move something every 30 s. It had to end in two minutes. | looser in all, and stricter about a hang | No time is promised. `mariadb-shards-kills` (3473046056) had failed twice by that alone. |
+
+Three mistakes of the new harness were also mended after first trials: it named a service where it meant a shard, repeated keys at the wrong retention, and looked up a TCP connection's owner so slowly that dialers gave up.
+A kill leaves the page cache, so these scenarios cut no power to an embedded shard. The lab does that.
+
+### Half of the audit, from 7caae455 to 8659cf82
+
+Of 262 scenarios, 126 ran: every new one, and 36 of the 53 that were left out before. Fixes landed meanwhile, so there were 33 runs at 7caae455, 74 at 0872c8e7, three at 65ea3b00 and 35 at 8659cf82. The machine was crowded throughout.
+**134 of those 145 runs passed, with 2,340,315 commits in all. No answer was wrong, and nobody learned two outcomes.** One aborted part was never released.
+
+| failed | seed | violations | why | at 8659cf82 |
+| --- | --- | --- | --- | --- |
+| `reserve-schema` | 4168985744 | 2 `locks-freed`, 1 `never-oversold` | New. A counter's column was widened while a part had taken from it. The store took that for a replacement, and kept the aborted part and its slot to the end. | **Fails.** |
+| `vandal-5` | 3276513748 | 43 `stalls-cost-time` | Honest calls were refused as busy during a flood of lookups. It was not traced, and may be the crowded machine. | **Fails.** |
+| `three-to-six` | 3598637627 | 1 and 2 `no-needless-wait` | A listed wait: the lookup of an abort from before a replacement, while its first service is down. | **Fails.** |
+| `pause-operator` | 795635192 | 3 `answered`, 4 `no-needless-wait` | The lookup that waited out a pause, which is fixed. | Passes. |
+| `steps-pause-operator` | 3370041073 | 1 `no-needless-wait` | The same. It passed at 65ea3b00. | **Fails** `commits-again`, for refusals during a pause. That rule knows nothing of pauses, and is probably at fault. |
+| `shards-restored`, `sql-shards-restored` | 555074540, 3589995172 | 7 and 3 `result-kept` | `Await` failed at a shard that had only the key. 3ed2e632 is the fix. | Both pass. |
+| `mariadb-shards-kills` | 3473046056 | `keeps-running` | Its moves were slow. With the new limit they ended, but the record was then too long to look up in two minutes. No other rule failed on it. | Not run. It has never passed. |
+
+Each of the 1,290 locks that lasted over five seconds was matched to its cause.
+
+| locks | cause | promise |
+| --: | --- | --- |
+| 413 | Too many disks were lost to make a majority. | kept |
+| 384 | There was no majority. | kept |
+| 374 | Its own service was out. | kept |
+| 59 | Another service and an acceptor were out. | kept |
+| 59 | A restored store had contradicted its vote: [core-14](bugs/core-14-a-contradicted-majority-waits.md). | a listed wait |
+| 1 | The change of schema above. | **breaks P4 and T12** |
+
+The seven `libraries-…` ran just before, on six shared cores, and four passed. `libraries-applications`, `libraries-one-python-process` and `libraries-agents` failed `answered` 2, 1 and 81 times with their earlier seeds.
+Each violation shown was threaded Python's, as in [lang-12](bugs/lang-12-threaded-python-collapses.md). Only `libraries-chaos` ran again, and passed. No `crowd…` ran, nor did most scenarios of even groups and joined calls, or check-10's two.
+
+If a move is unfinished when a run ends, its copy shows as doubled rows. In the one such record that was read, they were exactly the eight slots of that move.
 
 ## Changes to the checkers
 
