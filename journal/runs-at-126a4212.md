@@ -1,6 +1,6 @@
 # Every run of `126a4212` against `28b0bb78`
 
-These are the runs behind [the results](../docs/results.md), with the warm-ups, which that page leaves out. *New* is `126a4212` and *old* is `28b0bb78`. No run broke a promise.
+These are the runs behind that commit's results, with the warm-ups. [Later runs](runs-at-35083f81.md) have replaced them. *New* is `126a4212` and *old* is `28b0bb78`. No run broke a promise.
 
 They ran on three 32-core AMD EPYC virtual machines that did nothing else, with Go 1.26.8 and each scenario's own seed. On each machine the builds took turns, old first, for a warm-up and three rounds. A turn ran several scenarios.
 *Stolen* is the time that the host kept from a run, from `/proc/stat`, as a share of the CPU time used. † marks 3% or more, in the run or, by the host's count, in its whole turn. ∞ means that too many bookings failed for that percentile to exist.
