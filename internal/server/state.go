@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
 // state is the current incarnation, or why there is none.
@@ -17,50 +15,19 @@ type state struct {
 	failure     error
 }
 
-// quickSync is the longest sync for which the link may go unpolled.
-const quickSync = 500 * time.Microsecond
-
 // syncLog is the group commit: whatever is appended during one sync goes out with the next.
-//
-// While syncs are quick and the link's work is light, as at a member that follows another's lead, it also polls the link between them.
-// journal/an-acceptors-cost.md has the measurements.
 func (st *state) syncLog(dirty <-chan struct{}) error {
-	var usual time.Duration
-	for polling := false; ; {
-		for polling && len(dirty) == 0 && !st.hasEnded() {
-			var wait time.Duration
-			if wait, polling = st.links[0].Poll(); len(dirty) == 0 && wait > 0 {
-				alarm.Hold(wait)
-			}
-		}
+	for {
 		select {
 		case <-st.ended:
 			return nil
 		case <-dirty:
 		}
-		began, hold := st.pipe.now(), time.Duration(0)
-		if polling {
-			hold = quickSync
-		}
-		index, err := st.incarnation.Log.SyncHolding(hold)
+		index, err := st.incarnation.Log.Sync()
 		if err != nil {
 			return err
 		}
-		usual += (min(st.pipe.now()-began, 2*quickSync) - usual) / 16
-		if st.pipe.tellSynced(index); usual <= quickSync {
-			_, polling = st.links[0].Poll()
-		} else {
-			polling = false
-		}
-	}
-}
-
-func (st *state) hasEnded() bool {
-	select {
-	case <-st.ended:
-		return true
-	default:
-		return false
+		st.pipe.tellSynced(index)
 	}
 }
 

@@ -35,11 +35,3 @@ func (l *Loop) Unproven() (n int) {
 	}
 	return n
 }
-
-// PollAnyway is like Poll, whatever the load.
-func (l *Loop) PollAnyway() {
-	t := &l.endpoint.port.together
-	t.on.Store(l.pace.maySleep)
-	t.light.Store(l.pace.maySleep)
-	l.Poll()
-}

@@ -154,18 +154,3 @@ func TestShardsAnswerEveryMessageAsTheLoadComesAndGoes(t *testing.T) {
 		t.Errorf("there were %d answers too many, and %d sessions ended", len(answers), len(client.disconnected))
 	}
 }
-
-func TestShardsGoOnAnsweringWhenTheirOwnerStopsPolling(t *testing.T) {
-	t.Parallel()
-	a := newAuthority(t)
-	shards := startShards(t, "127.0.0.1:0", 3, transport.Config{TLS: a.config(t, listenerName)})
-	answers := make(chan byte, 1)
-	client := start(t.Context(), t, "", transport.Config{TLS: a.config(t, "dialer.test")}, func(_ *process, _ transport.Peer, msg []byte) { answers <- msg[0] })
-	client.dial(shards[0])
-	peer := receive(t, "a session", client.connected)
-	for range 50 {
-		shards[0].PollAnyway() // and then its disk hangs
-		client.Do(func(time.Duration) { client.endpoint.Send(peer, []byte("there?")) })
-		receive(t, "an answer", answers)
-	}
-}

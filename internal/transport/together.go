@@ -14,18 +14,11 @@ const (
 	// They come together when their turns take less than the first of these percentages of a thread, and part above the second.
 	// The same work takes less together, so they do not flap.
 	togetherBelow, apartAbove = 60, 70
-
-	// The same for leaving the polls to the owner, whose other work would otherwise make them much rarer.
-	lightBelow, heavyAbove = 50, 60
-
-	// If the owner has not polled for so long, the first shard does again.
-	ownerPatience = 5 * pollInterval
 )
 
 // together is a Port's choice between the two.
 type together struct {
-	on, light      atomic.Bool
-	ownedUntil     atomic.Int64  // see [Loop.Poll]
+	on             atomic.Bool
 	events, worked atomic.Int64  // in this window
 	began          time.Duration // of the window; only the first shard uses it
 }
@@ -52,26 +45,6 @@ func (p *Port) turnOthers(onlyWithNews bool) {
 	}
 }
 
-// Poll lets the owner of the first shard poll for them all, between short waits of its own. One thread that does both sleeps
-// once in each cycle, where two would wake each other and Go's scheduler too. If the shards are light enough work for
-// that, it takes a turn, and returns how soon the next is due. An owner may stop calling it at any time.
-func (l *Loop) Poll() (wait time.Duration, polled bool) {
-	t, began := &l.endpoint.port.together, l.now()
-	if !t.light.Load() {
-		if t.ownedUntil.Swap(0) > int64(began) {
-			l.mu.Lock()
-			l.takeTurns(1, false) // so that it polls or listens for itself again
-		}
-		return 0, false
-	}
-	t.ownedUntil.Store(int64(Never))
-	l.mu.Lock()
-	l.takeTurns(1, false)
-	now := l.now()
-	t.ownedUntil.Store(int64(now + ownerPatience))
-	return began + pollInterval + l.endpoint.stretch(now) - now, true
-}
-
 // paceTogether counts a turn, and overrules the Loop's own pace while the shards are together.
 func (l *Loop) paceTogether(began, now time.Duration, events int, next time.Duration, how waitMode) (time.Duration, waitMode) {
 	p, first := l.endpoint.port, l.endpoint.shard == 0
@@ -92,8 +65,6 @@ func (l *Loop) paceTogether(began, now time.Duration, events int, next time.Dura
 	switch {
 	case !on:
 		return next, how
-	case first && int64(now) < t.ownedUntil.Load():
-		return now + ownerPatience, awaitingAlarm
 	case first:
 		return began + interval, sleeping
 	}
@@ -108,7 +79,6 @@ func (t *together) review(now, interval time.Duration) bool {
 		percent := 100 * time.Duration(t.worked.Swap(0)) / window
 		worthPolling := time.Duration(t.events.Swap(0))*interval >= window
 		t.on.Store(worthPolling && (percent < togetherBelow || percent < apartAbove && t.on.Load()))
-		t.light.Store(t.on.Load() && (percent < lightBelow || percent < heavyAbove && t.light.Load()))
 		t.began = now
 	}
 	return t.on.Load()

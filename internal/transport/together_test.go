@@ -20,8 +20,5 @@ func TestShardsShareAThreadOnlyWhileThatIsWorthPollingAndCanKeepUp(t *testing.T)
 		if got := shards.review(now, pollInterval); got != window.together {
 			t.Errorf("window %d, with %d events and %d%% of a thread: together is %v", i, window.events, int(window.percent), got)
 		}
-		if light := shards.light.Load(); light != (window.together && window.percent < lightBelow) {
-			t.Errorf("window %d: the owner may poll them: %v", i, light)
-		}
 	}
 }
