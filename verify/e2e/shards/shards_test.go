@@ -177,8 +177,9 @@ func holdAndMove(t *testing.T, newBranch func(*testing.T) branch) {
 	var slow atomic.Pointer[keelwright.ID]
 	b.start(0, slowCommit{b.stores[0].(keelwright.WorkStore), b.stores[0].(shard.Store), &slow}, keelwright.WithShards(1))
 	b.audit()
+	b.moveWhileHeld(&slow) // with nothing held, since a process's first move waits for every part anyway
 	customer := "c"
-	for i := 0; keelwright.Slot(customer) != shard.Slots; i++ { // the first to move
+	for i := 0; keelwright.Slot(customer) != shard.Slots-1; i++ { // the next to move
 		customer = fmt.Sprint("c", i)
 	}
 	c := b.dial("desk", keelwright.WithTrace(keelwright.Trace{Submit: func(_ context.Context, id keelwright.ID, _ []keelwright.Op) { slow.Store(&id) }}))
