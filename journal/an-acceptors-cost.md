@@ -15,7 +15,7 @@ In each cycle the link woke the log's goroutine, which parked in the poller, and
 
 | change | its own effect | |
 | --- | --- | --- |
-| The log's thread polls the link between quick syncs, while the link takes under half a core (`7e5edd27`). | At 2,000 a second, 20 and 25% less of the acceptors' CPU in two pairs of runs, and 13 or 14 context switches a booking where there were 19. The median wait was the same. | kept |
+| The log's thread polls the link between quick syncs, while the link takes under half a core (`7e5edd27`). | At 2,000 a second, 20 and 25% less of the acceptors' CPU in two pairs of runs, and 13 or 14 context switches a booking where there were 19. The median wait was the same. | [removed](#polling-on-the-logs-thread-hurt-the-tail) |
 | The timers' positions are kept outside their items (`220ceeb9`). | 4 and 10% less of a sole coordinator's state machine, in two pairs of `go run ./verify/fleet -sole`. | kept |
 | An epoch has a flat table in place of a map (`4b19786e`). | 5 and 2% less, likewise. By arithmetic it takes 16 KB where the map took about 120, and 1,500 epochs are open at 150,000 a second. | kept |
 | An epoch hands its map of coordinations on, and digests are compared by a word first (`00bba7ae`). | Within the noise. | kept, for memory |
@@ -43,3 +43,16 @@ Choosing a group by a booking's services saves few packets: over eight groups th
 - A commit is appended to a list for each of its services, which misses the cache five times at every member.
 - After a restart, each early closing looks through all of those lists. That was a quarter of the state machines in one starved run.
 - Judge whether shards share a thread by their CPU time, and not by the clock.
+
+## Polling on the log's thread hurt the tail
+
+With 16 services in three zones at 1,200 a second, the p99 had been 18.7 ms, and a later build had 28 to 32. Bisection led to `7e5edd27`. Its thread slept without telling Go's scheduler, which probably kept other goroutines waiting; that was not traced. Each pair ran in turn on one machine.
+
+| build | p99, ms | `harborline`'s p99 over 7 s, on a busy host |
+| --- | --- | --- |
+| `d613f01c`, its parent | 18.7, 18.7, 18.6 | |
+| `7e5edd27` | 22.6, 22.8, 28.7 | |
+| `df57bbfe` | 26.3, 31.8, 29.9 | 66, 33, 160 |
+| `03bc70ca`, which takes it out | 18.9, 19.1, 19.3 | 66, 64, 25 |
+
+Taking it out costs that light load up to a sixth more CPU. The host was too busy to show what it does to `harborline`.

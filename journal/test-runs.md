@@ -203,3 +203,10 @@ That is 4,600 of the 20,000 that the new rules should have. Neither failure chan
 
 By reading, a held part cannot be vetoed, so its "no" takes a higher ballot. If that ballot has to ask the services, the store reports the part as held, which counts as a vote of prepared. The outcome would then be whole, but
 `Store.Prepare` says that any error votes no. This was not reproduced or traced, and the test stopped before it looked at the store. It has since been [traced](a-held-part-is-a-vote.md).
+
+## Two planted bugs that nothing caught, at f885d346
+
+Every test passed there, but later rules had hidden two planted bugs. Nobody else has checked these two changes, which keep their assertions.
+
+- `unmet-service-does-not-exist`: bindings now also reach a new machine in `Entrust`, so its story holds that back too.
+- `slot-not-drained`: a process's first move now waits for every held part, so the test holds its part across the second.
