@@ -59,3 +59,9 @@ Each of these passes.
 - **The reservations' test beside a snapshot** makes the same dead rows by another statement.
 - **The other planted bugs** moved with their code, and plant the same fault or its nearest equivalent. They were not run for this review.
 - **`verify/libraries`** compared other transports and codecs. **`verify/versus`** changes one setting of MySQL, for the floor and the store alike.
+
+## From 0018641c to 1a060d7a
+
+A further reader went through these by reading, and found each changed test as strict or stricter. The transport's removed tests covered only code that was reverted. The lines that the audit has lost since 28b0bb78 showed no loosening that is not recorded, though `record.go` was not read.
+
+One excuse was too wide. A `Submit` during a pause was excused if another process submitted that transaction at any time, even long afterwards. As that reader proposed, only a call that began before a service was asked now counts.

@@ -206,7 +206,7 @@ By reading, a held part cannot be vetoed, so its "no" takes a higher ballot. If 
 
 ## Two planted bugs that nothing caught, at f885d346
 
-Every test passed there, but later rules had hidden two planted bugs. Nobody else has checked these two changes, which keep their assertions.
+Every test passed there, but later rules had hidden two planted bugs. Another reader found both changes stricter. `TestAMoveWaitsForAPartFromBeforeTheSplit` still holds a part across a first move.
 
 - `unmet-service-does-not-exist`: bindings now also reach a new machine in `Entrust`, so its story holds that back too.
 - `slot-not-drained`: a process's first move now waits for every held part, so the test holds its part across the second.

@@ -81,12 +81,14 @@ func (c *checker) checkResumed(due event, all []*transaction) {
 // afterPauses returns when a call's five seconds began, which is once no pause kept its transaction from being sent.
 func (c *checker) afterPauses(tx *transaction, from time.Duration, call event) time.Duration {
 	began, to := from, call.At
-	// If another process has submitted it too, the copy that reached a service may be that one's.
-	alone := !slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == told && e.Node != call.Node })
+	// If another process had submitted it too by then, the copy that reached a service may be that one's.
+	aloneAt := func(at time.Duration) bool {
+		return !slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == told && e.Node != call.Node && e.Since <= at })
+	}
 	for _, o := range c.outages {
 		if _, named := tx.Ops[o.node]; named && o.kind == stuck && o.peer == pauser && o.mayStart < to {
 			sent := min(o.mayEnd, to)
-			if i := slices.IndexFunc(tx.events, func(e event) bool { return e.Kind == asked && e.At > began }); i >= 0 && alone {
+			if i := slices.IndexFunc(tx.events, func(e event) bool { return e.Kind == asked && e.At > began }); i >= 0 && aloneAt(tx.events[i].At) {
 				sent = min(sent, tx.events[i].At)
 			}
 			from = max(from, sent)
