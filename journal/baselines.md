@@ -94,3 +94,29 @@ showed a full rate of commits until 12 s, all of which in truth came after the r
 freeze made the same mistake, and failed. `told_committed` counts commits when they happen; the test and the chart use it.
 
 **Commits.** Both are in `1d1a833`, and gained Keelwright's worker pool and link in `90d1d0b`. etcd as a module, and a key for each batch, were only argued.
+
+## The method in full
+
+Both baselines
+presume abort, commit in groups, batch messages on lasting encrypted connections, and try a conflicting booking up to eight times,
+as the SDK does, though without its retry budget.
+They keep outcomes for the whole run, and so pay nothing for acknowledging or pruning them. Their participants call the store
+through Keelwright's own [worker pool](../internal/workerpool/pool.go).
+
+`2pc` uses the transport as Keelwright does. Sessions with services are thrifty, votes and outcomes
+need no prompt acknowledgement, and a participant pings the coordinator when an outcome is late. A participant runs
+quick jobs on the goroutine that the packet woke, and the coordinator's log is written asynchronously.
+
+In `2pc-etcd` each acceptor is a coordinator, reached over gRPC streams, and beside it a
+member of etcd; the two are killed, paused and cut off together, and etcd's CPU, memory and syncs count as the
+acceptor's. A coordinator writes a key for each decision, up to 1,024 in one etcd transaction, on condition that its
+2 s lease stands. Once that has run out, any other coordinator settles what it left.
+If etcd loses its leader at the same time, the election and the lease together can break P4.
+
+The lab runs whichever `etcd` is on the `PATH`, with its default timeouts. It needs root because TCP's packets can only be
+lost in the kernel: the run gets a network namespace with an MTU of 1500 and no segmentation offload, where nftables
+drops and counts them. Those draws do not follow the seed, and TCP keeps the kernel's defaults, among them 200 ms as the
+least retransmission timeout.
+
+`tcp_rto_min` is a whole number of milliseconds, and sets `rto_min` on the namespace's routes, so it covers etcd's own connections
+too. The kernel rounds it up to its tick, which is 1 to 10 ms. A lost SYN still costs a second.

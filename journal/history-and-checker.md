@@ -71,3 +71,57 @@ a survivor asked the services to prepare in an epoch for which it had no quorum.
 sooner, but they hold nothing while they wait. [lost-disks.md](lost-disks.md) has the wait that remains.
 
 **Commits.** The recording and the checker are in `240abb4`, and the dating of a lost disk in `81508a3`. The other ways to record were only argued.
+
+## Exactly what is timed
+
+**P4's condition** holds for a transaction while there is one majority of acceptors that can talk among themselves and
+with each of its participants. Two processes can talk if both are running and neither direction is cut. Loss, delay,
+slow disks and slow services excuse no lock. An acceptor is left out of the majority while its disk is full, and for good
+if it restarts with a wiped, old or corrupted disk after the transaction's submit. The five seconds start again whenever the
+condition lapses.
+
+A transaction is **pending** in two ways, and each is timed:
+
+- *A service holds its lock.* The clock runs from the submit (or, if the client was cut off or paused then, from when
+  that ended or the first lock was granted) until the release. It runs whatever becomes of the client. A lock that dies
+  with its process ends there; one that the restarted process finds in its store carries on. A lock granted to a
+  straggling prepare after the decision is timed from its own grant.
+- *Its client is waiting.* The clock runs from the submit until any answer, even *unknown*, but only while the client can
+  talk to that majority too. A client that dies is owed nothing. For this clock alone, a client cannot talk to a majority
+  while the scenario delays every packet between it and each member by more than 5 s there and back, since no system could then answer in
+  time. Any shorter delay excuses nothing, and neither does jitter. `run.json` lists those times under `slow_links`.
+  Locks get no such allowance. So if a submit that the scenario held up for 5 s arrives after all and takes locks, that is still reported.
+
+A transaction may therefore end the run pending without breaking a promise, for instance in a service that never came
+back. Those are counted in `unsettled`. How long a status query takes is not checked.
+
+For P4, a service can talk while its database is up and any one replica can, so the survivor has five seconds to finish a
+lost replica's work. The exception is a lock whose end only one replica can record, because it has not yet prepared it or
+is in the middle of releasing it. That is timed while that replica can talk, unless another finds it in the database.
+
+With `style = "steps"`, `submit` is recorded before the client asks to commit, and names the services that it called. The report's lock times
+begin at the step.
+
+One id in 256 is queried during the run, and again after it. Below 1,000 bookings a second, every id is queried after the run.
+A run in which no query was answered has no verdict, and exits 2 unless it broke a promise. If you write a checker, expect a participant to vote again
+when a prepare is repeated, and to learn and release again after a restart.
+
+Above ten million bookings, every transaction is still checked, but the history that is kept has only the listed
+violations and one transaction in a hundred. `check` then judges those, and leaves the reports alone.
+
+## With SQL stores
+
+A `power-loss` that hits all the replicas of a service crashes its server too, for as long, and that is reported in the same way. The
+server loses what it had not handed to the operating system. The lab cannot take away what the operating system had not yet synced.
+
+With `cluster.queue_statements = true` and `store = "postgres"`, the handler passes its one statement to [`postgres.Queue`](../docs/guides/postgresql.md#a-handler) instead of waiting for
+its result. The history then has a lock from when it was asked for, so `lock_ms` includes the wait for it.
+
+Other faults of the network and the disk do not reach the servers. Their CPU, context switches and syncs (in PostgreSQL, those of
+its write-ahead log) are read once a second and counted in the report, so a kill hides up to a second of them. After the drain each is crashed
+once more and then read. The run fails unless every item's stock agrees with the ledger, which gives the `final` events.
+
+Under `postgres-reserve`, as in `scenarios/databases.toml`, every key of every service has a row of stock before the run, which at the
+defaults is 40 million rows and 4 GB. Each server gets enough `shared_buffers` for its share, a warm cache, and up to 1 GB of log files, as one that had been running would have.
+`scenarios/databases-fail.toml` kills replicas and servers under the same load. A lock is timed from when the handler asks for it, so
+its time includes the wait for a batch, and `work` is spent before the store has reserved anything.

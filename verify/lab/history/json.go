@@ -14,6 +14,18 @@ var eventNames = [...]string{
 
 // AppendJSON appends a public event's line, without a newline. It is written by hand because a
 // half-minute run has tens of millions of lines.
+//
+// Each line has "t", in nanoseconds on the machine's monotonic clock, "tx", the "process" that recorded it, and "ev":
+//
+//	ev       other fields              recorded
+//	submit   services                  before the client sends the transaction
+//	lock     service, recovered        when the lock is granted, or a restarted process finds it held
+//	vote     service, vote             before the vote, "prepared" or "no", is sent
+//	learn    service, outcome          before the participant acts on the outcome
+//	release  service                   when the lock is released
+//	told     outcome, query            when the client has its answer, or that of a lookup
+//	final    service, applied, held    after the drain, for all that a store has applied (a count) or still holds
+//	step     what, service, number     only with steps or results; for work and keys, tx is made up
 func (e *Event) AppendJSON(b []byte) []byte {
 	b = strconv.AppendInt(append(b, `{"t":`...), int64(e.At), 10)
 	b = appendWord(b, "ev", eventNames[e.Kind])

@@ -30,26 +30,26 @@ type Report struct {
 	LookedUp        int         `json:"looked_up"`    // of those, the ones for which a lookup was answered
 	Unsettled       int         `json:"unsettled"`    // still pending at the end, rightly or not
 
-	Offered   int      `json:"offered"`
+	Offered   int      `json:"offered"` // the sum of the next three
 	Committed int      `json:"committed"`
 	Declined  int      `json:"declined"`
 	Failed    int      `json:"failed"`
 	FailedBy  FailedBy `json:"failed_by"`
 
 	Wait           Percentiles `json:"wait_ms"`
-	BystanderWait  Percentiles `json:"bystander_wait_ms"`
-	ColdWait       Percentiles `json:"cold_wait_ms"`
-	Lock           Percentiles `json:"lock_ms"`
-	WorstSecondP99 Millis      `json:"worst_second_p99_ms"`
-	LongestGap     Millis      `json:"longest_gap_ms"`
-	PeakInDoubt    int         `json:"peak_in_doubt"`
-	Settle         Millis      `json:"settle_ms"`
-	CatchUp        Millis      `json:"catch_up_ms"`
-	FrozenLocks    int         `json:"frozen_locks"`
-	Ballots        Ballots     `json:"ballots"`
+	BystanderWait  Percentiles `json:"bystander_wait_ms"`   // of bookings none of whose services was under a fault
+	ColdWait       Percentiles `json:"cold_wait_ms"`        // of bookings that avoid the 100 hottest (service, key) pairs
+	Lock           Percentiles `json:"lock_ms"`             // from grant to release, in services under no fault meanwhile
+	WorstSecondP99 Millis      `json:"worst_second_p99_ms"` // the highest p99 of any second's bystanders
+	LongestGap     Millis      `json:"longest_gap_ms"`      // the longest time in which no bystander was told committed
+	PeakInDoubt    int         `json:"peak_in_doubt"`       // the most transactions that held a lock at once, in services under no fault
+	Settle         Millis      `json:"settle_ms"`           // the longest that any transaction was pending under P4's condition
+	CatchUp        Millis      `json:"catch_up_ms"`         // from a zone's return until no list is missing: at least 1,000, 0 if none returned, null if the run ended first
+	FrozenLocks    int         `json:"frozen_locks"`        // held for over 5 s by a service under no fault that could talk to a majority; violations in an even group
+	Ballots        Ballots     `json:"ballots"`             // above 0, less those of closings and of bookings with a drawn "no"
 	PerBooking     PerBooking  `json:"per_booking"`
-	AcceptorRSS    float64     `json:"acceptor_rss_mb"`
-	AcceptorDisk   float64     `json:"acceptor_disk_mb"`
+	AcceptorRSS    float64     `json:"acceptor_rss_mb"`  // the most that any acceptor used, in millions of bytes
+	AcceptorDisk   float64     `json:"acceptor_disk_mb"` // likewise
 	Machine        Machine     `json:"machine"`
 
 	Faults   []Fault  `json:"faults"`
@@ -68,7 +68,7 @@ type Violation struct {
 type FailedBy struct {
 	Refused  int `json:"refused"`
 	Conflict int `json:"conflict"`
-	Timeout  int `json:"timeout"`
+	Timeout  int `json:"timeout"` // every other abort
 	Unknown  int `json:"unknown"`
 }
 
@@ -89,13 +89,13 @@ type Ballots struct {
 
 // PerBooking is the cost of the measured time, divided by the bookings offered in it.
 type PerBooking struct {
-	Packets         float64 `json:"packets"`
+	Packets         float64 `json:"packets"` // that all processes sent, lost ones included
 	Bytes           float64 `json:"bytes"`
 	AcceptorSyncs   float64 `json:"acceptor_syncs"`
 	ServiceSyncs    float64 `json:"service_syncs"`
-	ContextSwitches float64 `json:"context_switches"`
+	ContextSwitches float64 `json:"context_switches"` // of all threads but etcd's
 	AcceptorCPU     float64 `json:"acceptor_cpu_us"`
-	TotalCPU        float64 `json:"total_cpu_us"`
+	TotalCPU        float64 `json:"total_cpu_us"` // database servers included
 }
 
 // Machine says what the figures should be read against.
@@ -105,8 +105,8 @@ type Machine struct {
 	RoundTrip     Millis      `json:"round_trip_ms"`
 	Sync          Millis      `json:"sync_ms"` // of the real disk
 	ModelledSync  Millis      `json:"modelled_sync_ms,omitempty"`
-	DiskStall     Millis      `json:"disk_stall_ms"`
-	GeneratorLate Percentiles `json:"generator_late_ms"`
+	DiskStall     Millis      `json:"disk_stall_ms"`     // the slowest sync of a probe of the real disk; it explains a bad second, and excuses nothing
+	GeneratorLate Percentiles `json:"generator_late_ms"` // if high, the machine was too small for the scenario
 }
 
 // A Fault is timed in seconds since the measurement began. One that was never undone ends with the drain.
