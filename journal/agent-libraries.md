@@ -77,3 +77,15 @@ the SDK's rate, and 1.2 to 1.5 ms more wait.
 - Larger writes, and leaving out the announcement, changed the rate by less than the noise.
 
 **Commits.** The proxy is in `6599d81`, and the stream in `b125ebb`. The other options were only argued.
+
+## What the agent does by itself under load
+
+Once a service keeps answering that it is busy, the agent bounds its transactions under way there, and refuses the excess as busy within 20 ms. That does not apply to a service with shards.
+While the service that keeps a key is unreachable, only a few transactions wait for it, and the rest get `unknown` at once.
+
+New transactions may take half of the application's pool, and all of them three quarters, so that those under way can finish.
+One fails as busy if it has waited half a second for that, or a second for a pool that others have drawn on. Under a lasting overload the excess fails within 20 ms.
+The agent takes nothing on the library's word:
+on a connection of its own, it must have seen the borrowed session in the two seconds before a loan, and sees the prepared transaction before it votes.
+
+In Java 17 the library reads and writes the `SocketChannel` itself. The streams of `Channels` share a lock, so a read would hold up every write.

@@ -97,3 +97,85 @@ Single runs on a quiet machine of 32 cores, at 30,000 a second with 5% loss unle
 Under `overload`, 17,500 transactions were in doubt at once, where the old limits had 3,800. That is the price of the 250 ms.
 
 **Commits.** Options with figures and no commit were trials that were not committed.
+
+## The rules in full
+
+A client's *window* is the number of transactions that it may have in flight, and the rest wait in *line*. Tries of `Run` wait in the same way at a *gate*, before their first call.
+
+Each limit bounds the work that is in flight at one place. It moves up and down with the time that answers take there.
+
+| where | what is limited | what is timed | usual limit |
+| --- | --- | --- | --: |
+| a client's window | transactions that are sent and not answered | the wait for an outcome, unless a slow service explains it | 4,096 |
+| a client's gate | tries of `Run`, from the first call to the outcome | a whole try, or the median try if that is longer | 1,024 |
+| a service, at each client | steps that are sent and not answered | the wait for a step | 512 |
+| a coordinator | transactions that are admitted and not decided | the wait for a majority of the acceptors | 1,024 |
+| a service, at each coordinator | requests for a vote | the wait for a vote of *prepared* | 512 |
+
+An answer is *late* if it took more than 250 ms plus one and a half times what it takes with no queue. Otherwise it is *prompt*.
+
+- While any answers are prompt, a limit that is in use rises. At its fastest it doubles in about a fifth of a second. A new client's window starts at 128.
+- When all answers have been late for 100 ms, the limit is cut to what would have been answered in time, but not below 128. Time-outs can take it down to 32.
+- If answers are late even then, the cause is not one of Keelwright's queues. That time becomes the new normal, so a slow but healthy service gets all that it is offered.
+  Its limit has to rise first, by about 60% in the time of two answers. A service that suddenly takes 2 s needs half a minute to reach 1,800 a second.
+- A congested network shows before any answer is late. While messages have been queueing for 150 ms on the link that the work would use, only 32 are let in,
+  and the limit falls as the others finish. If only a minority of the acceptors have such links, a client sends to the others.
+
+The 250 ms is generous on purpose. A busy machine gets more done as its batches grow, so it may need a steady queue of 200 ms to carry its load.
+Under [lasting overload](#lasting-overload) a client allows only a third of the 250 ms.
+
+A step that finds no room at its service for 250 ms fails as *busy*. The first step of a try holds no locks yet, so it waits for a second.
+
+**Shares.** When a limit is full, a credential that has less than an equal share of it is still let in. So one that floods cannot shut out another.
+
+### "No room" sends a transaction back to wait
+
+A coordinator that is full asks no service. It sends the transaction back to the client, and says how long it has been full.
+
+1. If that answer came promptly, the client tries one other acceptor.
+2. If that one is full too, the client stops its window from growing, and the transaction pauses. The pause lasts for as long as the coordinator has been full, between 100 ms and a second,
+   or for half of the time that the transaction has left, if that is less. Then it is sent again.
+
+A transaction that waits for a full service waits outside the window, and holds back no other.
+
+The caller is told *refused*, as *busy*, in these cases:
+
+- the transaction has waited for as long as it may;
+- its coordinator or service has been full for longer than that;
+- the overload is a lasting one, and the line already has a quarter of a window in it, and at least 128.
+
+*Refused* still means that no service was asked and none will be. The client counts the copies that it sends, and refuses only when every one has come back.
+
+### Lasting overload
+
+Overload counts as lasting once a transaction has spent a whole second in line, or the client holds three quarters of the 8,192 transactions that it can. It ends a second after the line was last long. Meanwhile:
+
+- A transaction that joins the line waits for only 200 ms, and is never sent after its time has run out.
+- `Commit` refuses the rest before it makes a transaction, so a refusal costs the client very little. It then returns a zero id, and no `Trace` function is called.
+
+### Work that has begun is never shed
+
+Votes, decisions and recoveries do not pass through the limits. Three kinds of transaction get special treatment too.
+
+- **One that has lost its coordinator** may hold locks. It goes straight to the next coordinator, and is not held to a limit that has been cut.
+- **One that has made its steps** holds locks. It is not held to such a limit either, and it skips the client's line.
+- **One that was saved with `MarshalBinary`** cannot be refused, since a copy may be submitted from elsewhere. It waits in line, where the newest goes first once the oldest has waited a second.
+  After two seconds, up to 512 of them are sent although the window is full.
+
+A coordinator takes at least four times its usual limit of the first two kinds. Beyond that it aborts them as *busy*, and `Commit` tries again.
+
+### Hot rows
+
+Work that holds a row must not queue for 250 ms. So once a service has reported a conflict, a client's tries that go there take turns, until a second passes with none. All tries of `Run` count as going to one service.
+The number at once falls while more than 3% of first tries meet a conflict, if need be to one. If most commits take under 10 ms, it takes 25%, so one stuck row holds up no other work.
+A store that sheds its own hot keys with `ErrContended`, as the embedded one does, suspends the client's turns for a second.
+
+A try waits for its turn for up to two seconds. Once 64 are waiting, and the first has waited 100 ms, newcomers are refused at once as *busy*. Each client sees only its own conflicts, so use one for a process.
+
+### Pacing
+
+- **Recoveries are paced** while the acceptors answer each other slowly, and new transactions then give way to them.
+- **Catching up is paced.** After an acceptor's long absence, the backlog is closed half as fast again as new transactions arrive, and at least at 60,000 a second.
+
+Every limit is a [`flow.Limit`](../internal/protocol/flow/limit.go). The [window](../internal/protocol/client/window.go) and the [gate](../internal/steps/gate.go) each keep their waiting work in a
+[`flow.Line`](../internal/protocol/flow/line.go), and a coordinator's rules are in [`admission.go`](../internal/protocol/acceptor/admission.go).

@@ -26,7 +26,7 @@ func agentCommand() *cobra.Command {
 
 With --socket, serve the process's Keelwright library. Given --client, it can submit
 transactions. Given --service and --postgres, it can take part in them, and the agent keeps all the
-records in its database. See docs/reference/agent.md.
+records in its database. See docs/guides/libraries.md.
 
 A process with no library can use HTTP. With --client and --listen, the agent
 offers an API as gRPC and as JSON. With --service and --url, it calls the endpoints of a service

@@ -277,7 +277,7 @@ func (m answering) Receive(_ protocol.Time, from protocol.Peer, _ protocol.Messa
 	m.hall.Send(from, protocol.Refusal{Why: protocol.Why{Reason: string(make([]byte, protocol.MaxReasonBytes))}})
 }
 
-// One credential's share of the acceptor's thread is 512 messages in each turn (docs/concepts/security.md). A client asks
+// One credential's share of the acceptor's thread is 512 messages in each turn (journal/shares.md). A client asks
 // a few questions on each of its sessions, and from then on acknowledges packets without the messages in them. It
 // asks nothing more, and the acceptor seals and sends it the same answers in every turn, for ever. The control takes them.
 func TestACredentialCannotMakeEveryTurnResendToIt(t *testing.T) {

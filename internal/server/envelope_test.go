@@ -34,7 +34,7 @@ func liveHeap() int {
 }
 
 // One credential's share of "the payloads of transactions in flight" is at most 16 MiB, and of its sessions 64 MiB
-// (docs/concepts/security.md). A Submit with one byte of payload comes in an envelope of 8 MiB, the rest of which is
+// (journal/shares.md). A Submit with one byte of payload comes in an envelope of 8 MiB, the rest of which is
 // nonsense. The session is ended for that. If the transaction had been admitted, its payload would keep the envelope.
 // The control sends the same bytes in two envelopes.
 //

@@ -8,7 +8,7 @@ import (
 )
 
 // A Limit bounds the work in flight through a client, a coordinator or a service, and shares it out
-// by credential. docs/concepts/overload.md explains the whole design.
+// by credential. journal/overload.md explains the whole design.
 //
 // An answer is late if it took MaxQueueTime longer than it would have with no queue. Each round, one
 // prompt answer shows that there is room, and the limit rises. If only late ones come for a while,
