@@ -20,6 +20,10 @@ No trigger runs for a `DROP`, an `ALTER` that rewrites a column, or a write to a
 
 **Cost.** Each row that the application deletes is compared with all the held parts. That took 27 µs with none, and 460 µs with 200. A harmless change from `int` to `bigint` looks like any other rewrite, so a part that is held across it and aborts waits for an operator.
 
-**During an upgrade.** The batches of `28b0bb78` pass the guard, since nothing tells their abort's `DELETE` from another. Its parts have no origin, so they do not notice a change of schema.
+**During an upgrade.** The guard at first let the batches of `28b0bb78` through, since nothing told their abort's `DELETE` from another. So their `Custom` statements and triggers could replace a held row.
+It now has no such exception. That alone would keep an old replica from aborting a claim, from `Migrate` until a new replica ran. So `Migrate` and `Open` add one statement to the old routines, by which a step says whose it is.
+An old replica then aborts claims one at a time. Routines that it makes afterwards, or that another role owns, are not amended, and the guard refuses their aborts of claims.
+We did not tell the old `DELETE` by the server's call stack, whose text is translated, nor refuse the old batches altogether, which would stop a service between `Migrate` and its first new replica.
+The old release's parts have no origin, and its aborts read none, so they do not notice a change of schema. `verify/e2e/upgrade` tests the guard with the old build itself.
 
 **Tests.** `pin_test.go` in `store/postgres/reserve`, and `TestAnAbortAddsNothingToAColumnThatWasRewritten`.

@@ -199,11 +199,10 @@ BEGIN
 END;
 {{- end}}
 
-{{/* A pin lets through the store's own statements, and the batches of the earlier release, which do not say which those are. */}}
+{{/* A pin lets through only the store's own statements, which say that they are. */}}
 {{- define "unless meant" -}}
 {{- if .IsPin -}}
-WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.changing', true) = {{literal .Effect.Scope}}
-	OR current_setting('keelwright.batch_of', true) = {{literal .Schema}} AND coalesce(current_setting('keelwright.part', true), '') = '') IS NOT TRUE)
+WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.changing', true) = {{literal .Effect.Scope}}) IS NOT TRUE)
 {{- else -}}
 WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(coalesce(current_setting('keelwright.adjusting', true), '')) NOT IN ('on', 'true'))
 {{- end}}

@@ -15,7 +15,7 @@ const released = "28b0bb78"
 
 const root, appPackage = "../../..", "verify/e2e/upgrade/app"
 
-// A build is a directory that has one commit's keelwright, app and library.
+// A build is a directory that has one commit's keelwright, app, library and quays.
 type build string
 
 func (b build) program(name string) string { return filepath.Join(string(b), name) }
@@ -24,7 +24,7 @@ func (b build) program(name string) string { return filepath.Join(string(b), nam
 func compile(t *testing.T, source, version string) build {
 	dir := t.TempDir()
 	command(t, source, "go", "build", "-buildvcs=false", "-tags="+version, "-o", dir,
-		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version="+version, "./cmd/keelwright", "./"+appPackage, "./"+appPackage+"/testdata/library")
+		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version="+version, "./cmd/keelwright", "./"+appPackage, "./"+appPackage+"/testdata/library", "./"+appPackage+"/testdata/quays")
 	return build(dir)
 }
 

@@ -26,6 +26,10 @@ var (
 func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	old, current := compile(t, checkOut(t, released, appPackage), "old"), compile(t, root, "current")
+	t.Run("an old replica replaces no held row", func(t *testing.T) {
+		t.Parallel()
+		checkGuard(t, old, current)
+	})
 	for name, sequence := range map[string][]string{"acceptors first": slices.Concat(acceptors, users), "acceptors last": slices.Concat(users, acceptors)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
