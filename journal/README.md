@@ -52,6 +52,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [groups](groups.md): Groups are added and retired with no second consensus.
 - [shards](shards.md): One service over many stores, and how slots move.
 - [search-of-shards](search-of-shards.md): A search of that design, and what passed beside its rules.
+- [seeded-shards](seeded-shards.md): An update before a store knows that it is a shard.
 - [steps](steps.md): Services do the work first, and an ordinary transaction then prepares it.
 - [splitting-the-core](splitting-the-core.md): The core is divided by what a mistake would cost.
 

@@ -85,10 +85,12 @@ This asks every shard, and gives each slot to its latest owner. They must all be
 	}
 	shards := cmd.Flags().Int("shards", 0, "the `NUMBER` of shards that the service has, counting the first")
 	require(cmd, "shards")
+	discard := cmd.Flags().Bool("discard", false, "delete other shards' rows from an embedded store, even if an Update before Start may have changed them")
 	return withMover(cmd, asJSON, func(m *reshard.Mover, _ int) error {
 		if *shards < 1 || *shards > shard.MaxShards {
 			return fmt.Errorf("a service has 1 to %d shards", shard.MaxShards)
 		}
+		m.Discard = *discard
 		return m.Repair(cmd.Context(), *shards)
 	})
 }

@@ -132,7 +132,11 @@ func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (resu
 	case shard.Import:
 		err = importPage(ctx, tx, o)
 	case shard.Drop:
-		if result, err = tx.DropRows(ctx, o.Range, o.Data); len(result) > 0 {
+		drop := tx.DropRows
+		if d, ok := tx.(shard.Discarder); ok && o.Discard {
+			drop = d.DiscardRows
+		}
+		if result, err = drop(ctx, o.Range, o.Data); len(result) > 0 {
 			return result, err // the records change with the last of the rows
 		}
 	}

@@ -44,6 +44,7 @@ type Head struct {
 	Tenure         uint64 // for Settle: the store's, as read before the other shards were asked
 	Offset         uint32 // for Export
 	More           bool   // for Import: further pieces follow
+	Discard        bool   // for Drop: see [Discarder]
 }
 
 // Encode returns the order's bytes.

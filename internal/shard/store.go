@@ -54,3 +54,9 @@ type Tx interface {
 	// PutClaims adds claims, or replaces them. Each is then kept for a whole retention.
 	PutClaims(ctx context.Context, claims []Row) error
 }
+
+// A Discarder is a [Tx] whose DropRows refuses rows that may have no other copy.
+type Discarder interface {
+	// DiscardRows is DropRows on an operator's word, and deletes those too.
+	DiscardRows(ctx context.Context, slots Range, cursor []byte) (next []byte, err error)
+}

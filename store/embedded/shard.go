@@ -27,6 +27,7 @@ var (
 	_ shard.Store       = (*DB)(nil)
 	_ shard.DirectStore = (*DB)(nil)
 	_ shard.Work        = (*work)(nil)
+	_ shard.Discarder   = slotTx{}
 )
 
 // A slot has two of the rows in kept.go. One has its record. Work shares the other, so that a slot which is
@@ -57,6 +58,10 @@ func (db *DB) InitSlots(ctx context.Context, record []byte) error {
 		return err
 	}
 	return db.update(ctx, keptService, func(tx *Tx) error {
+		initial, err := shard.DecodeRecord(record)
+		if err = cmp.Or(err, db.checkNoneHidden(initial)); err != nil {
+			return err
+		}
 		return tx.putRecords(1, slices.Repeat([][]byte{record}, shard.Slots))
 	})
 }
@@ -86,8 +91,10 @@ func (db *DB) awaitServer(ctx context.Context, service string) error {
 	_, sharded, err := db.shardOf(service)
 	if sharded {
 		return shard.ErrNotServed
+	} else if err != nil {
+		return err
 	}
-	return err
+	return db.noteSeeded(ctx, service)
 }
 
 // shardOf returns the name under which a service's rows are kept. If the store is one of its shards, that is the shard's.
@@ -97,12 +104,18 @@ func (db *DB) shardOf(service string) (name string, sharded bool, _ error) {
 		return service, false, err
 	}
 	r, err := shard.DecodeRecord(s.value)
-	for n := 0; n < shard.MaxShards && err == nil; n++ {
+	name, sharded = holderOf(r, service)
+	return name, sharded, err
+}
+
+// holderOf returns the name of the service's shard that a record belongs to, or else the service's.
+func holderOf(r shard.Record, service string) (name string, found bool) {
+	for n := range shard.MaxShards {
 		if name := shard.Name(shard.Service(service), n); shard.NewSelf(name, 0).Holder == r.Holder {
-			return name, true, nil
+			return name, true
 		}
 	}
-	return service, false, err
+	return service, false
 }
 
 // checkOwned takes a slot's record.
@@ -216,9 +229,9 @@ func (t slotTx) each(ctx context.Context, n int, f func(tx *Tx, i int) error) er
 	})
 }
 
-func (t slotTx) lock(ctx context.Context, keys []string) (values [][]byte, err error) {
-	err = t.each(ctx, len(keys), func(tx *Tx, i int) error {
-		return tx.withRow(keptService, keys[i], exclusive, func(c *claim) error {
+func (t slotTx) Lock(ctx context.Context, slots shard.Range) (values [][]byte, err error) {
+	err = t.each(ctx, slots.Len(), func(tx *Tx, i int) error {
+		return tx.withRow(keptService, recordKeys[int(slots.First)+i], exclusive, func(c *claim) error {
 			values = append(values, c.row.value)
 			return nil
 		})
@@ -226,13 +239,8 @@ func (t slotTx) lock(ctx context.Context, keys []string) (values [][]byte, err e
 	return values, err
 }
 
-func (t slotTx) Lock(ctx context.Context, slots shard.Range) ([][]byte, error) {
-	return t.lock(ctx, recordKeys[slots.First:slots.Last+1])
-}
-
 func (t slotTx) Drain(ctx context.Context, slots shard.Range) error {
-	_, err := t.lock(ctx, useKeys[slots.First:slots.Last+1])
-	return err
+	return t.accountFor(ctx, slots) // which locks the rows that work shares
 }
 
 func (t slotTx) Put(ctx context.Context, slots shard.Range, records [][]byte) error {
@@ -257,11 +265,23 @@ func (t slotTx) PutRows(ctx context.Context, slots shard.Range, rows []shard.Row
 }
 
 func (t slotTx) DropRows(ctx context.Context, slots shard.Range, cursor []byte) ([]byte, error) {
+	return t.drop(ctx, slots, cursor, (*Tx).checkAccountedFor)
+}
+
+func (t slotTx) DiscardRows(ctx context.Context, slots shard.Range, cursor []byte) ([]byte, error) {
+	return t.drop(ctx, slots, cursor, func(*Tx, []byte) error { return nil })
+}
+
+func (t slotTx) drop(ctx context.Context, slots shard.Range, cursor []byte, check func(tx *Tx, key []byte) error) ([]byte, error) {
 	rows, next, err := t.Rows(ctx, slots, cursor)
 	if err != nil {
 		return nil, err
 	}
-	return next, t.each(ctx, len(rows), func(tx *Tx, i int) error { return tx.replace(rows[i].Key, state{}) })
+	err = t.each(ctx, len(rows), func(tx *Tx, i int) error { return cmp.Or(check(tx, rows[i].Key), tx.replace(rows[i].Key, state{})) })
+	if err == nil && next == nil {
+		err = t.accountFor(ctx, slots)
+	}
+	return next, err
 }
 
 func (t slotTx) Claims(_ context.Context, after, last []byte) ([]shard.Row, error) {

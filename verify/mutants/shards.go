@@ -8,7 +8,10 @@ var shardBugs = []bug{
 		{shard, "case r.Phase != Open:", "case !r.Phase.Owned():"},
 	}},
 	{"slot-not-drained", "The embedded store copies a slot while a part holds it.", []edit{
-		{store, "useKeys[slots.First:slots.Last+1]", "nil"},
+		{store, "return t.accountFor(ctx, slots)", "return nil"},
+	}},
+	{"repair-deletes-an-update", "A repair deletes what an Update wrote before the store knew that it was a shard.", []edit{
+		{store, "if !seeded || err != nil {", "if !seeded || true {"},
 	}},
 	{"keys-stay-behind", "A slot moves without its idempotency keys.", []edit{
 		{sdk, "return !movesWithSlot(c)", "return true"},

@@ -100,6 +100,7 @@ func (m *Mover) carryOut(ctx context.Context, task shard.Task) error {
 	if task.Op != shard.Reopen {
 		task.Move = rand.Uint64()
 	}
+	task.Discard = m.Discard
 	cursor, err := m.commit(ctx, task.Shard, task.Op, task.Head, nil)
 	for more := task.Op == shard.Disown; more && err == nil; more = len(cursor) > 0 {
 		cursor, err = m.commit(ctx, task.Shard, shard.Drop, task.Head, cursor)

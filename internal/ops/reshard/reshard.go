@@ -30,6 +30,7 @@ const (
 type Mover struct {
 	Client  *keelwright.Client // whose name is [shard.Mover]
 	Service string
+	Discard bool                             // is the operator's word for a [shard.Discarder]
 	Report  func(format string, args ...any) // is told of progress, a line at a time
 }
 

@@ -1,0 +1,68 @@
+package embedded
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// A store without records of slots must take an Update, though it may be a shard that was restored or replaced. Such rows
+// may have no other copy, so they are never hidden, and are deleted only once the store has shown that their slot was its
+// own, by draining it for a move. See journal/search-of-shards.md.
+
+// seededPrefix begins a key beside the store's identity, for each service that was updated while it had no slots.
+const seededPrefix = "seeded/"
+
+func (db *DB) seeded(service string) (bool, error) {
+	s, err := db.committed(identityService, seededPrefix+service)
+	return s.value != nil, err
+}
+
+// noteSeeded comes before the update in the log, so no crash keeps that without this.
+func (db *DB) noteSeeded(ctx context.Context, service string) error {
+	if noted, err := db.seeded(service); noted || err != nil {
+		return err
+	}
+	return db.update(ctx, identityService, func(tx *Tx) error { return tx.Put(seededPrefix+service, nil) })
+}
+
+// checkNoneHidden fails if the store has rows that no handler would see, once each slot has this record.
+func (db *DB) checkNoneHidden(initial shard.Record) error {
+	for key, err := range db.Keys(identityService) {
+		if err != nil {
+			return err
+		}
+		service, seeded := strings.CutPrefix(key, seededPrefix)
+		name, sharded := holderOf(initial, service)
+		if !seeded || !sharded || name == service && initial.Phase.Owned() {
+			continue
+		}
+		for key, err := range db.Keys(service) {
+			return cmp.Or(err, fmt.Errorf("%w: an Update before Start wrote the key %.60q of %q, which no handler of %s would see. "+
+				"Nothing was changed: start this shard on an empty store, and make the update after Start, at the key's owner", keelwright.ErrWrongStore, key, service, name))
+		}
+	}
+	return nil
+}
+
+// checkAccountedFor fails if a row may come from an update that its slot's owner never had.
+func (tx *Tx) checkAccountedFor(key []byte) error {
+	seeded, err := tx.db.seeded(tx.part.Service)
+	if !seeded || err != nil {
+		return err
+	}
+	if s, err := tx.db.committed(keptService, useKeys[tx.db.slotOf(string(key))]); s.value != nil || err != nil {
+		return err
+	}
+	return keelwright.Decline("it has rows of another shard, such as %.30q, that an Update before Start may have changed. "+
+		"They are kept, but not served. Repeat any such update at the owner, then run `shard repair --discard`", key)
+}
+
+// accountFor notes that from now on the slots have only rows that were written under the fence.
+func (t slotTx) accountFor(ctx context.Context, slots shard.Range) error {
+	return t.each(ctx, slots.Len(), func(tx *Tx, i int) error { return tx.putKept(useKeys[int(slots.First)+i], nil) })
+}
