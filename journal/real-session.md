@@ -106,3 +106,33 @@ A relay counted statements and round trips over 200 parts, and the server counte
 Plain two-phase commit takes 5 round trips and 2 flushes. Over 280 joined parts, six of the catalog's tables were scanned 8,500 times at `28b0bb78`, and about 120 now, as sessions began.
 
 85 of 100 random programs commit, with the same rows as alone, on each of PostgreSQL 14, 15 and 18. The rest get an error. Three fuzz tests of what remains of the scanner found nothing in a few minutes.
+
+## The exact rules for settings
+
+A setting whose name no text spells cannot be found, so in Go a pool of one connection that
+has run a statement outside is also refused if the statement, or any of the database's code, reads a setting by a built name.
+
+No further database transaction may follow these:
+
+- A change of a setting that no such text makes locally, or one in work that also makes any setting for the session. Give `set_config` a plain `true`.
+- A name that is built, as in `set_config('app.' || key, …)`. Spell it out, or pass it whole as an argument.
+- A local setting in work that may also have run code which the store cannot read. That is code with the word `EXECUTE`, as in many audit triggers, the work's own `CREATE` or `ALTER`, and a volatile routine in another
+  language than SQL or PL/pgSQL, such as `uuid_generate_v4`. Behind an operator, a cast or a domain it counts for all statements.
+
+The store reads the catalog twice a second while it has work, and before the vote of a part that has had a setting ended. If code that such a part has used has changed, `Run` tries again.
+
+## The counts at d365d9fb
+
+This is a part of two statements, from its start until it is applied. `go test ./store/postgres -run CostsNoMore -v` counts it.
+
+| interface | statements | round trips | flushes, which concurrent parts share |
+| --- | --: | --: | --: |
+| a handler that queues | 11 | 3 | 2 |
+| a handler | 11 | 4 | 2 |
+| two steps | 12 | 4 | 2 |
+| the same, once the service has called `DB` | 14 | 5 | 2 |
+| joined, in one transaction | 16 | 5 | 2 |
+| joined, as separate statements | 20 | 6 | 2 |
+
+Each further database transaction in a joined call costs a round trip, and a reading of the server's whole table of locks. If the work also makes a setting, it takes a third flush.
+Joined votes share those readings, and on a busy store wait up to 20 ms for the next. Once a transaction's services no longer fit in its part's name, steps and joined calls take two more round trips and a third flush.

@@ -111,3 +111,12 @@ Each of the two with faults was run once at the peak, and settled everything wit
 before the last change to the batches, their bystanders' worst seconds were 101 and 294 ms.
 
 At 30,000 a second the machine is short of CPU: even the load generator runs 12 ms late at its p99. The sixteen servers take about 390 µs of a booking.
+
+## Smaller costs
+
+- Before the vote the store tries whatever could make an outcome fail, and rolls that back. That leaves dead rows, and uses up values of sequences.
+- A batch has a second. An outcome that needs longer is sent alone, and may take up to about ten minutes. A call that has waited a second for the standby fails.
+- Parts go one at a time, which is slow, if one changes anything after a `Reserve` or a trigger has run for it, or if the values that you give do not show which rows it refers to or collides with.
+- If any routine catches every error, each step that may have reached it is run twice, since that code would swallow the lock time-out.
+- Each row that the application deletes takes about 30 µs longer, and 2 µs more for each held part.
+- Each part in `keelwright_fence` takes up to 50 bytes of a replica's memory. The store keeps two connections, and sometimes opens a third.

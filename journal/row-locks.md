@@ -118,3 +118,22 @@ Neither other rule for halving nor opening connections early did better, so they
 MariaDB needs 12 ms of CPU for a booking, so this burst takes the whole machine. It had recovered two seconds later.
 
 **Commits.** The rule that was kept is in `591e59c`, and the one for a surge in `2a35916`. Options with figures and no commit were trials that were not committed.
+
+## The finer rules
+
+- Beyond eight waiters in a replica, the wait halves for each that has a higher priority, so that a stuck row cannot take every connection.
+- In `store/postgres`, a long wait for a connection is a conflict too, while many other parts meet conflicts.
+
+In PostgreSQL the store ends a long wait for a row itself, whatever the application's code catches.
+At the vote, a deferred trigger or constraint may wait 200 ms longer, and then loses its connection. Once one of your statements names `lock_timeout`, the part may wait a
+second longer, so that a time-out of your own comes first.
+
+In MySQL the store interrupts a statement that has run for that long and is found waiting, and you see error 1205. MariaDB does not show its waits, so there it depends on the statement:
+
+| statement | how long it waits for a lock |
+| --- | --- |
+| a `SELECT`, `INSERT`, `UPDATE`, `DELETE`, `REPLACE` or `CALL` in a handler | Not at all at first. The handler is then run once more, and each statement may take 20 ms. |
+| the same in a step or a joined call | 50 ms, by repeating the statement. A `CALL`, a step's query, and a statement that assigns a user variable or reads `LAST_INSERT_ID()` or the like do not wait. |
+| any other, `DELETE IGNORE`, `SKIP LOCKED`, and one that names code which might swallow the time-out | Until the transaction's time is up. That is code with a handler for every error or for lock time-outs, or with the word `DO` or `EXECUTE`. |
+
+There a step or a joined call waits up to 50 ms more at random, and 50 ms more for each retry.

@@ -144,3 +144,18 @@ These were left at 8a061a7a. Each needs a store that has lost a synced write, an
 - A commit that no acceptor accepted in ballot 0, and that the services' own reports completed, is not in the list.
 - A lost commit whose first proposal reaches an acceptor only after the operator's word can stop the service once more, if it restarts before that epoch closes.
 - [core-124](bugs/core-124-a-stolen-name-stops-its-neighbours.md) stays. A store is still accepted for all of its names or for none.
+
+## The checks, in short
+
+The acceptors keep a record of each service's store: its random identity, a mark that each process raises once a second as it
+works, and every commit since that mark. A process is given no work until it has found all of that in its own store. It goes on looking
+while it runs, and the SQL stores also check the identity on each new connection.
+
+When a SQL store reaches a server that has been promoted or restarted, its process makes the checks of a start again. Until they pass it
+gives no vote and calls no key free. That takes a few queries, or two seconds if another replica cannot reach the database. With several groups, keys wait for a majority of each.
+
+A [store of your own](../docs/reference/store-contract.md) gets the same by calling `CountFailovers`. Without that, as for a service that keeps its own records behind
+the agent, the store is asked about every commit. It takes no keys, and finds a loss about two seconds later.
+
+A process that finds the loss tells the acceptors, so every replica stops, and a restart does not clear it. The old primary then
+needs the generation too.

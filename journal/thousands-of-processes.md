@@ -108,3 +108,28 @@ Most bookings need one of the zone's services, which take that second to start.
 - **Packets.** In virtual time that fleet's p99 is 9.7 ms at 30,000 a second, but each of three acceptors' links takes 3.1 of its 4 threads, so a restart failed 5% of the bookings. At 20,000 it fails none.
 - **A quick release.** When the fleet of 16,000 doubled within eight seconds, every process got in, but 39% of those seconds' bookings were refused as busy. Each newcomer has every replica sent a whole board.
 - **4,000 names.** The longest part of a checkpoint took 15 and 23 ms under load. We suspect the copying of commits that no mark covers yet, and did not confirm it.
+
+## The sizes behind the advice
+
+In virtual time, with three acceptors of 8 cores:
+
+| service processes | clients | transactions a second | p99 while an acceptor restarts, ms | seconds until all are connected again |
+| --: | --: | --: | --: | --: |
+| 3,200 | 800 | 20,000 | 124 | 1.0 |
+| 12,000, as 30 replicas of each service | 4,000 | 5,000 | 21 | 3.3 |
+
+- With all 4,000 processes of the first fleet on one machine of 32 cores, locks took up to 9.4 s to be released after a blackout, even at 4,000 transactions a second.
+- The first fleet carried 30,000 a second only while all three acceptors ran.
+- Roll a large release out gradually. While 2,000 processes a second joined the second fleet, 39% of its transactions were refused.
+
+On separate machines:
+
+| your load | acceptors | p99, ms |
+| --- | --- | --: |
+| 30,000 transactions a second, over [400 service processes](gathering.md#what-we-tried) | three machines of 8 cores | 54 to 92 |
+| 60,000 a second, over [40 service processes](benchmarks-separate-machines.md#one-group-and-eight-at-30f7b83) | three machines of 4 cores | 131 |
+
+Those were earlier builds on slow machines, and one of the two runs at 60,000 carried only half of that.
+
+With 400 service processes at 30,000 transactions a second, the member that coordinated them all used nearly four cores, and each other member 0.7.
+One service process kept up with 50,000 parts a second on each of 48 machines. At 67,000, one in thirty fell behind.

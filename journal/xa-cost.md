@@ -124,3 +124,10 @@ Work is named before its transaction has an id, and XA cannot rename it. So a ro
 | Keep the copies in a table that is not InnoDB. | `Open` forbids those, and a crash could lose them. |
 
 A busy store's votes share that flush: there was one for every two parts, at 90 parts a second.
+
+## What adds to a part's cost
+
+- A handler's part takes a third flush if its transaction has more than about 20 services, or one that is new to the replica.
+- In a busy store a vote waits up to 20 ms, to share its checks and any third flush with others. That stops while votes come one at a time, as for one hot row.
+- Stored code, or a statement other than a plain query or write, adds a round trip to a handler's part. A server with a full-text or versioned table adds one to every part.
+- A semi-synchronous standby adds several to each vote and outcome.

@@ -10,7 +10,7 @@ import (
 )
 
 // A Pair is a primary and a synchronous standby, which in MariaDB and MySQL is called semi-synchronous. They
-// have the settings that docs/guides/stores.md asks for.
+// have the settings that docs/guides/postgresql.md and docs/guides/mariadb.md ask for.
 type Pair struct{ Primary, Standby *Server }
 
 // NewPair starts both. The primary waits for the standby from its first commit.

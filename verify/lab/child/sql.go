@@ -99,7 +99,7 @@ func (s *stock) openSQL(ctx context.Context, c scenario.Cluster, dsn string) (st
 	switch {
 	case c.Reserves():
 		return reserve.Open(ctx, dsn, s.takeReserved, freeUnits, ledger, owners)
-	case c.Store == string(localdb.Postgres) && c.OneServer: // the stores share 32 handlers, as docs/guides/stores.md advises
+	case c.Store == string(localdb.Postgres) && c.OneServer: // the stores share 32 handlers, as docs/guides/postgresql.md advises
 		stores := min(c.Services, c.ServiceProcesses) * c.Replicas
 		return postgres.Open(ctx, dsn, s.takePostgres, postgres.WithConnections(max(32/stores, 2)))
 	case c.Store == string(localdb.Postgres):
