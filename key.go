@@ -2,7 +2,6 @@ package keelwright
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -57,7 +56,7 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	case why != nil && why.Cause == protocol.Invalid && why.Reason == sdk.ErrPlainStore.Error():
 		return commit{}, fmt.Errorf("%w: service %q, which is to keep the key: %s", ErrInvalid, why.Service, why.Reason)
 	case why != nil: // even "no such service", which an acceptor also says if it has lost its disk while the service is away
-		return commit{}, &UnknownError{Err: errors.New(newStepError(why).Error())}
+		return commit{}, &UnknownError{Err: textOf(why)}
 	case reply.Found:
 		return c.recall(ctx, p, reply.Value)
 	}

@@ -2,9 +2,7 @@ package keelwright
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -129,61 +127,13 @@ func (c *Client) recall(ctx context.Context, p *plan, kept []byte) (commit, erro
 	switch {
 	case err != nil:
 	case reply.Failure != nil:
-		err = errors.New(newStepError(reply.Failure).Error())
+		err = textOf(reply.Failure)
 	case !reply.Found:
 		err = fmt.Errorf("it did, longer ago than the retention, and %w", ErrExpired)
 	default:
 		return readKept(reply.Value)
 	}
 	return commit{}, &UnknownError{Err: err}
-}
-
-// askAllShards is ask for names that a caller has given. A first shard has its service's name, so the caller may mean any shard.
-func (c *Client) askAllShards(ctx context.Context, r Result, questions []sdk.Question, owed bool) error {
-	if len(questions) == 0 {
-		return nil
-	}
-	got := c.conn.Ask(ctx, r.ID, questions, r.Values)
-	for _, service := range got.Sharded {
-		if got.Err != nil || len(r.Values[service]) > 0 { // with a result, it ran the service's only payload
-			continue
-		}
-		applied, values, err := c.awaitOtherShards(ctx, r.ID, service)
-		if err == nil && len(applied) > 0 && slices.Contains(got.Silent, service) { // to succeed could hide a part that the first has lost
-			err = fmt.Errorf("%s has applied a part, and an id does not show whether the first shard had one too: name the shards that took part", applied[0])
-		}
-		if err != nil {
-			if got.Err = err; !slices.Contains(got.Silent, service) {
-				got.Silent = append(got.Silent, service)
-			}
-		} else if i := slices.Index(got.NoResult, service); i >= 0 && owed && len(values) > 0 { // the first had only the key
-			r.Values[service], got.NoResult = values[0], slices.Delete(got.NoResult, i, i+1)
-		}
-	}
-	return unapplied(r, got, owed)
-}
-
-// awaitOtherShards waits until none of a service's later shards holds a part. It returns those that have applied one, and their results.
-func (c *Client) awaitOtherShards(ctx context.Context, id ID, service string) (applied []string, values [][]byte, _ error) {
-	for n, shards := 0, 1; n < shards; n++ {
-		name, found := shard.Name(service, n), map[string][]byte{}
-		if n > 0 {
-			switch got := c.conn.Ask(ctx, id, []sdk.Question{{Service: name, Kind: steps.Fetch}}, found); {
-			case got.Err != nil:
-				return nil, nil, got.Err
-			case got.Failure == nil:
-				applied, values = append(applied, name), slices.AppendSeq(values, maps.Values(found))
-			case got.Failure.Cause != protocol.Failed && got.Failure.Cause != protocol.Stale: // those say that it has no record
-				return nil, nil, errors.New(newStepError(got.Failure).Error())
-			}
-		}
-		table, err := c.conn.ReadTable(ctx, name)
-		if err != nil {
-			return nil, nil, fmt.Errorf("asking %s for further shards: %w", name, err)
-		}
-		shards = max(shards, table.Shards())
-	}
-	return applied, values, nil
 }
 
 // nameByService puts each shard's result under its service's name.

@@ -53,6 +53,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [shards](shards.md): One service over many stores, and how slots move.
 - [search-of-shards](search-of-shards.md): A search of that design, and what passed beside its rules.
 - [seeded-shards](seeded-shards.md): An update before a store knows that it is a shard.
+- [awaiting-shards](awaiting-shards.md): How `Await` learns which shards took part.
 - [steps](steps.md): Services do the work first, and an ordinary transaction then prepares it.
 - [splitting-the-core](splitting-the-core.md): The core is divided by what a mistake would cost.
 

@@ -38,5 +38,4 @@ Commands that were interrupted at random moments left no slot closed. Nothing wa
 - That a SQL store cannot tell whose a row is does not make a limit, since the schema can. The PostgreSQL example now has a trigger that does. MariaDB and MySQL have none.
 - A replica that is paused before a part's first statement has no transaction for the database to end. The shard vetoes that part when an acceptor asks it, but a coordinator that is cut off does not ask.
   To close that, every prepare would have to look for slots, which would cost every service without shards, and which an earlier release does not do.
-- `Await` must still be given the shards' names. An id does not show them, and a shard with no record may have lost its part.
-  The first fix (`35083f81`) took a result from any shard, and kept none at any that had only the key. The audit showed that a restore of one shard then changed what was said of another.
+- `Await` had to be given the shards' names. That has [since been closed](awaiting-shards.md).

@@ -63,6 +63,10 @@ type ID struct {
 
 func (id ID) String() string { return fmt.Sprintf("%s-%x", id.Epoch, id.Digest[:]) }
 
+// SpansShards reports whether some service may have parts at several of its shards. The client chose
+// one bit of the hash to say so, and a shard refuses its part if that bit is wrongly clear.
+func (id ID) SpansShards() bool { return id.Digest[tagOffset-2]&1 != 0 }
+
 // Bytes returns the ID as series, number and digest, big-endian.
 func (id ID) Bytes() (b [IDBytes]byte) {
 	binary.BigEndian.PutUint64(b[:], uint64(id.Epoch.Series))

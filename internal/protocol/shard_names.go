@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -36,4 +37,16 @@ func SplitShard(name string) (service string, shard int) {
 func WholeService(name string) string {
 	service, _ := SplitShard(name)
 	return service
+}
+
+// SpanShards reports whether two operations are for shards of one service.
+func SpanShards(ops []Op) bool {
+	for _, op := range ops {
+		if service, shard := SplitShard(op.Service); shard > 0 && slices.ContainsFunc(ops, func(other Op) bool {
+			return other.Service != op.Service && WholeService(other.Service) == service
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -42,8 +42,11 @@ func (h *Host) lookUp(client, service, key string, slot shard.Slot) (steps.Reply
 		return h.tellTable()
 	}
 	return h.read(client, service, func(ctx context.Context, work Work) ([]byte, bool, error) {
-		if slot == shard.Earlier {
+		switch slot {
+		case shard.Earlier:
 			return h.recall(ctx, work, service, key, client)
+		case shard.List:
+			return h.readShardList(ctx, work, service, key)
 		}
 		return h.reserve(ctx, work, service, key, client)
 	})

@@ -28,6 +28,7 @@ const (
 	None    Slot = 0      // the caller gave no key
 	Control Slot = 0xffff // a step is an [Order], and a question asks for the [Table]
 	Earlier Slot = 0xfffe // a question asks for the record of an idempotency key from before the service had shards
+	List    Slot = 0xfffd // a question asks which shards took part in a transaction
 )
 
 // Of returns a key's slot.

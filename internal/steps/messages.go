@@ -88,10 +88,3 @@ type Record struct {
 	Whole    int // so many of them, the first, keep their own results
 	Values   map[string][]byte
 }
-
-// OnlyHasKey reports whether a first shard took part only to keep the key, while another has its service's result.
-// It has the service's own name, so an empty result from it would pass for that one.
-func (r Record) OnlyHasKey(name string) bool {
-	other, has := shard.Among(r.Services[:min(r.Whole, len(r.Services))], name)
-	return has && other != name
-}

@@ -155,7 +155,7 @@ func (c *client) awaitParts(events []event) {
 				e := event{Kind: awaited, Node: service, Tx: begins[i].Tx, Since: now(), Result: confirmed}
 				if _, err := c.Await(ctx, id, service); errors.Is(err, keelwright.ErrAborted) {
 					e.Result = aborted
-				} else if err != nil {
+				} else if u, ok := errors.AsType[*keelwright.UnappliedError](err); err != nil && (!ok || slices.Contains(u.Services, service)) { // a first shard's name asks the others too
 					e.Result, e.Text = unapplied, err.Error()
 				}
 				c.record.add(e)

@@ -20,7 +20,7 @@ const (
 	sdk      = "internal/sdk"
 )
 
-var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, shardBugs, pauseBugs, shortcutBugs)
+var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs)
 
 var basicBugs = []bug{
 	// Paxos.

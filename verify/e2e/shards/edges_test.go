@@ -2,7 +2,6 @@ package shards
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -54,16 +53,7 @@ func TestAwaitingAServiceWaitsForEveryShardAndCallsNoneLost(t *testing.T) {
 	var slow atomic.Pointer[keelwright.ID]
 	b.start(1, slowCommit{b.stores[1].(keelwright.WorkStore), b.stores[1].(shard.Store), &slow})
 	c := b.dial("desk", keelwright.WithTrace(keelwright.Trace{Submit: func(_ context.Context, id keelwright.ID, _ []keelwright.Op) { slow.Store(&id) }}))
-	both := must(patiently(func() (keelwright.Result, error) {
-		return c.Run(b.ctx(), func(ctx context.Context) error {
-			for _, customer := range []string{customerIn(false), customerIn(true)} {
-				if _, err := keelwright.Step(keelwright.By(ctx, customer), service, []byte(customer+"/both")); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}))
+	both := b.inSteps(c, customerIn(false)+"/both", customerIn(true)+"/both")
 	other := b.dial("desk")
 	_, err := other.Await(b.briefly(), both.ID, service)
 	b.wantError(err, both.ID.String())
@@ -74,10 +64,7 @@ func TestAwaitingAServiceWaitsForEveryShardAndCallsNoneLost(t *testing.T) {
 	}
 
 	second := must(patiently(func() (keelwright.ID, error) { return other.Commit(b.ctx(), op(customerIn(true)+"/second")) }))
-	_, err = other.Await(b.ctx(), second, service)
-	if b.wantError(err, "billing.shard-1 has applied a part"); errors.Is(err, keelwright.ErrExpired) {
-		t.Errorf("nothing has expired, but Await gave %v", err)
-	}
+	must(other.Await(b.ctx(), second, service))
 	must(other.Await(b.ctx(), second, shard.Name(service, 1)))
 }
 

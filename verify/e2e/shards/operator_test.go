@@ -13,7 +13,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -183,17 +182,13 @@ func TestARestoredEmbeddedShardTakesNoUpdateUntilItIsRepaired(t *testing.T) {
 	b.wantError(err, "keelwright shard repair")
 }
 
-func TestAwaitGivesAServicesResultThoughItsFirstShardHadOnlyTheKey(t *testing.T) {
+func TestAwaitGivesAServicesResultWhicheverShardHasIt(t *testing.T) {
 	b := newBank(t, newEmbedded).split(2)
 	check(b.mover().Spread(b.ctx(), 2))
 	c := b.dial("desk")
 	for _, deposit := range someDeposits(12, "awaited") { // the work and its key fall in every pair of shards
-		name := service
-		if min(shard.Of(customerOf(deposit)), sdk.KeySlot(service, deposit)) > shard.Slots/2 { // the first has neither
-			name = shard.Name(service, 1)
-		}
 		b.deposit(c, deposit)
-		if got, err := c.Await(b.ctx(), b.deposit(c, deposit).ID, name); err != nil || string(got.Values[name]) != deposit {
+		if got, err := c.Await(b.ctx(), b.deposit(c, deposit).ID, service); err != nil || string(got.Values[service]) != deposit {
 			t.Errorf("deposit %s has the results %q, and the error %v", deposit, got.Values, err)
 		}
 	}

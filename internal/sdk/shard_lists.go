@@ -1,0 +1,53 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package sdk
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// A shard with no record of a transaction may have had no part in it, or may have lost one. So whoever awaits
+// a service must be told which of its shards took part. Either the id says that no service had more than one,
+// or the lowest of them keeps their names, and commits that list with its part. See journal/awaiting-shards.md.
+
+var errUnmarkedShards = errors.New("the transaction uses several shards of this service, and its client's release is from before shards: upgrade the client")
+
+// shardList returns the list that a part is to keep, or nil if it keeps none.
+func (h *Host) shardList(req Request) ([]byte, error) {
+	if !h.IsShard() {
+		return nil, nil
+	}
+	service, own := shard.Split(req.Part.Service)
+	roster, _ := h.p.tag.Read(req.Part.ID, req.Roster)
+	lowest := true
+	names := slices.DeleteFunc(roster.Services(req.Part.ID), func(name string) bool {
+		whole, n := shard.Split(name)
+		lowest = lowest && (whole != service || n >= own)
+		return whole != service
+	})
+	switch marked := req.Part.ID.SpansShards(); {
+	case marked && lowest:
+		return []byte(strings.Join(names, " ")), nil
+	case !marked && len(names) > 1:
+		return nil, errUnmarkedShards
+	}
+	return nil, nil
+}
+
+func (h *Host) readShardList(ctx context.Context, work Work, service, id string) ([]byte, bool, error) {
+	return h.store.Claim(ctx, work, claimKey('s', service, id), nil)
+}
+
+func (h *Host) keepShardList(ctx context.Context, work Work, part protocol.Part, list []byte) error {
+	if list == nil {
+		return nil
+	}
+	id := part.ID.Bytes()
+	return h.claimAnew(ctx, work, claimKey('s', part.Service, string(id[:])), list)
+}

@@ -1,0 +1,101 @@
+package keelwright
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// askAllShards is ask for names that a caller has given. A first shard has its service's name, which here
+// stands for every shard that took part.
+func (c *Client) askAllShards(ctx context.Context, r Result, questions []sdk.Question, owed bool) error {
+	if len(questions) == 0 {
+		return nil
+	}
+	got := c.conn.Ask(ctx, r.ID, questions, r.Values)
+	for _, service := range got.Sharded {
+		is := func(name string) bool { return name == service }
+		names, err := c.shardsThatTookPart(ctx, r.ID, service, !slices.ContainsFunc(got.Silent, is))
+		if err == nil && slices.Equal(names, []string{service}) {
+			continue
+		}
+		got.Silent, got.NoResult = slices.DeleteFunc(got.Silent, is), slices.DeleteFunc(got.NoResult, is)
+		delete(r.Values, service)
+		all := sdk.Answers{Silent: []string{service}, Err: err}
+		if err == nil {
+			all = c.askShards(ctx, r, service, names)
+		}
+		got.Silent, got.NoResult = append(got.Silent, all.Silent...), append(got.NoResult, all.NoResult...)
+		got.Err, got.Failure = cmp.Or(got.Err, all.Err), cmp.Or(all.Failure, got.Failure)
+	}
+	return unapplied(r, got, owed)
+}
+
+// askShards waits for a service's parts. The first in the transaction's order ran any payload, so it has the service's result.
+func (c *Client) askShards(ctx context.Context, r Result, service string, names []string) sdk.Answers {
+	questions, values := []sdk.Question{{Service: names[0], Kind: steps.Fetch}}, map[string][]byte{}
+	for _, name := range names[1:] {
+		questions = append(questions, sdk.Question{Service: name, Kind: steps.Await})
+	}
+	got := c.conn.Ask(ctx, r.ID, questions, values)
+	if value, has := values[names[0]]; has {
+		r.Values[service] = value
+	}
+	return got
+}
+
+// shardsThatTookPart returns the names of a service's parts of a commit, in the transaction's order.
+// If no shard has a record of one, it returns the first shard's, whose answer then stands for all.
+func (c *Client) shardsThatTookPart(ctx context.Context, id ID, service string, firstHasPart bool) ([]string, error) {
+	lowest := service
+	if !firstHasPart {
+		var err error
+		if lowest, err = c.laterShardWithPart(ctx, id, service); lowest == "" {
+			return []string{service}, err
+		}
+	}
+	if !protocol.IDFromBytes(id).SpansShards() {
+		return []string{lowest}, nil
+	}
+	reply, err := c.askAboutKey(ctx, lowest, string(id[:]), shard.List)
+	names := strings.Fields(string(reply.Value))
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Failure != nil:
+		return nil, textOf(reply.Failure)
+	case !slices.Contains(names, lowest) || len(names) > MaxServices || slices.ContainsFunc(names, func(name string) bool { return shard.Service(name) != service }):
+		return nil, fmt.Errorf("%w: %s has applied a part, but no shard has the list of those that took part: "+
+			"one has lost its part, as in a restore from a backup, or the retention has passed", ErrExpired, lowest)
+	}
+	return names, nil
+}
+
+// laterShardWithPart returns the lowest shard after the first that has applied a part of a commit, if any has.
+func (c *Client) laterShardWithPart(ctx context.Context, id ID, service string) (string, error) {
+	for n, shards := 1, 1; ; n++ {
+		table, err := c.conn.ReadTable(ctx, shard.Name(service, n-1))
+		if err != nil {
+			return "", fmt.Errorf("asking %s for further shards: %w", shard.Name(service, n-1), err)
+		}
+		if shards = max(shards, table.Shards()); n == shards {
+			return "", nil
+		}
+		name := shard.Name(service, n)
+		switch got := c.conn.Ask(ctx, id, []sdk.Question{{Service: name, Kind: steps.Await}}, nil); {
+		case got.Err != nil:
+			return "", got.Err
+		case got.Failure == nil:
+			return name, nil
+		case got.Failure.Cause != protocol.Failed && got.Failure.Cause != protocol.Stale: // those say that it has no record
+			return "", textOf(got.Failure)
+		}
+	}
+}
