@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -27,8 +26,7 @@ type sharding struct {
 	told    chan struct{} // closed once they have
 	uses    sync.Map      // from *openWork to *slotUse
 
-	unfenced  unfencedParts
-	outwaited atomic.Bool // it has served for replicaWait
+	unfenced unfencedParts
 }
 
 // A slotUse is what a shard knows of one open work.
@@ -116,7 +114,6 @@ func (p *Participant) noteTenure() {
 	}
 	if generation, confirmed := p.machine.Generation(); confirmed && p.sharding.tenure.Swap(generation+1) == 0 {
 		close(p.sharding.told)
-		time.AfterFunc(replicaWait, func() { p.sharding.outwaited.Store(true) })
 	}
 }
 

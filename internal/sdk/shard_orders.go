@@ -6,11 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"sync"
-	"time"
 
-	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 )
 
@@ -40,9 +36,11 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 	// A page may be longer than a step can carry, so the work keeps it from one piece to the next.
 	switch use := s.useOf(w); o.Op {
 	case shard.Close:
-		if err := s.outwaitReplicas(ctx); err != nil {
+		if err := s.unfenced.drain(ctx, h.p); err != nil {
 			return nil, err
-		} else if err := s.unfenced.ended(ctx, h.p.cfg.Store.Held); err != nil {
+		}
+	case shard.Settle: // the backup may be from before the first move
+		if err := s.unfenced.shutOut(h.p); err != nil {
 			return nil, err
 		}
 	case shard.Export:
@@ -62,48 +60,6 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 		o.Data = use.page
 	}
 	return s.change(ctx, tx, o)
-}
-
-// replicaWait outlasts a prepare that a replica had begun before the split. Its handler is stopped by the vote deadline,
-// of 4 s at most. If its process is paused instead, the database ends its transaction within 3.5 s of the last statement.
-const replicaWait = 8 * time.Second
-
-// outwaitReplicas puts the first move off until each such prepare has failed, or is among the [unfencedParts].
-func (s *sharding) outwaitReplicas(ctx context.Context) error {
-	if _, alone := s.store.(shard.DirectStore); alone || s.initial.Shard > 0 || s.outwaited.Load() {
-		return nil
-	}
-	t, err := s.table(ctx)
-	if err == nil && t.Shards() == 1 {
-		return fmt.Errorf("its first move waits until it has served for %v, in case a replica from before the split is still preparing", replicaWait)
-	}
-	return err
-}
-
-// unfencedParts stands in for the drain of parts that were prepared before the store was a shard. Those share no slot and
-// may have written any. Nothing tells them from later ones, so a process closes no slot until all that it first saw have ended.
-type unfencedParts struct {
-	mu     sync.Mutex
-	listed bool
-	left   []protocol.Part
-}
-
-func (u *unfencedParts) ended(ctx context.Context, held func(context.Context) ([]protocol.Part, error)) error {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.listed && len(u.left) == 0 {
-		return nil
-	}
-	now, err := held(ctx)
-	if err != nil {
-		return err
-	} else if u.listed {
-		now = slices.DeleteFunc(u.left, func(p protocol.Part) bool { return !slices.Contains(now, p) })
-	}
-	if u.left, u.listed = now, true; len(now) > 0 {
-		return fmt.Errorf("%w: transaction %v has not ended; see `keelwright pending`", ErrConflict, now[0].ID)
-	}
-	return nil
 }
 
 // change checks an order against the slots' records, and changes them together with the data.

@@ -9,7 +9,7 @@
 //
 //  1. Fence. Work reads its slot's record in its own local transaction, and goes on only if the slot is open.
 //  2. Drain. The source copies nothing until all work that found the slot open has ended. No timeout replaces this.
-//     Work from before the split found no slot, so the first move waits until the database has ended or prepared that.
+//     Work from before the split found no slot, so the first move has the store refuse any more, and waits for all that it holds.
 //  3. Carry the keys. An idempotency key has a slot of its own, and its claims are copied with that slot's rows.
 //  4. Switch in one transaction. Each end checks that it is at the same position of the same move.
 //  5. Reopen only through the record, which a prepared switch holds locked.

@@ -8,6 +8,9 @@ type Store interface {
 	InitSlots(ctx context.Context, record []byte) error
 	// ReadSlots returns the committed record of every slot, in order. It takes no lock.
 	ReadSlots(ctx context.Context) ([][]byte, error)
+	// ShutOutReplicas keeps every process that has not called InitSlots from holding a further part, for good, whatever its
+	// release and wherever it has been paused. It may report a conflict while any work is open, or any part is held.
+	ShutOutReplicas(ctx context.Context) error
 }
 
 // A DirectStore is a [Store] that only one process can open, and that also fences what its program does outside transactions.

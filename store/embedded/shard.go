@@ -66,6 +66,9 @@ func (db *DB) InitSlots(ctx context.Context, record []byte) error {
 	})
 }
 
+// ShutOutReplicas is for [keelwright.Serve]. There are none, since only one process can open the store.
+func (db *DB) ShutOutReplicas(context.Context) error { return nil }
+
 // ReadSlots is for [keelwright.Serve].
 func (db *DB) ReadSlots(context.Context) (records [][]byte, _ error) {
 	for _, key := range recordKeys[1:] {

@@ -3,6 +3,8 @@ package mysql
 import (
 	"bytes"
 	"context"
+	"database/sql"
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,12 +46,58 @@ var slotStatements = sqlwork.SlotStatements{
 
 // InitSlots is for [keelwright.Serve].
 func (s *Store) InitSlots(ctx context.Context, record []byte) error {
+	s.isShard.Store(true)
 	return slotStatements.Init(ctx, s.outcomes, record)
 }
 
 // ReadSlots is for [keelwright.Serve].
 func (s *Store) ReadSlots(ctx context.Context) ([][]byte, error) {
 	return slotStatements.Read(ctx, s.outcomes)
+}
+
+// An overflow is an error in every sql_mode, as a missing default is not, and its message quotes the expression. MariaDB tries that on
+// an empty row, which must pass. The statement waits for every transaction that has a fence row and is not yet prepared. See [sqlwork.ShutOut].
+const shutOut = `ALTER TABLE keelwright_fence ALTER vetoed SET DEFAULT (~0 + LENGTH(part) * LENGTH('` + sqlwork.ShutOut + `'))`
+
+// unvetoed is that column's value in a part's fence row.
+func (s *Store) unvetoed() string {
+	if s.isShard.Load() {
+		return "FALSE"
+	}
+	return "DEFAULT"
+}
+
+// ShutOutReplicas is for [keelwright.Serve].
+func (s *Store) ShutOutReplicas(ctx context.Context) error {
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
+	err := s.durably(ctx, func(conn *sql.Conn) error {
+		var done bool
+		if err := conn.QueryRowContext(ctx, `SELECT COUNT(*) FROM information_schema.columns WHERE table_schema = DATABASE()
+			AND table_name = 'keelwright_fence' AND column_default LIKE '%`+sqlwork.ShutOut+`%'`).Scan(&done); err != nil || done {
+			return err
+		}
+		return s.alter(ctx, shutOut)
+	})
+	if number(err) == tableDenied {
+		return keelwright.Decline("no slot can move until a user with the privilege has run: %s", shutOut)
+	} else if isConflict(err) {
+		return fmt.Errorf("%w: a transaction has kept keelwright_fence for over a second", keelwright.ErrConflict)
+	}
+	return err
+}
+
+// alter waits only a second for its locks, since new work waits behind it.
+func (s *Store) alter(ctx context.Context, statement string) error {
+	conn, err := s.outcomes.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer retire(conn)
+	if err := exec(ctx, conn, `SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1`); err != nil {
+		return err
+	}
+	return exec(ctx, conn, statement)
 }
 
 // Slots implements [shard.Work].

@@ -3,7 +3,9 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/keelwright/keelwright"
@@ -37,6 +39,7 @@ func (s *Store) outsideWork(f func(sqlwork.Querier) error) error {
 
 // InitSlots is for [keelwright.Serve].
 func (s *Store) InitSlots(ctx context.Context, record []byte) error {
+	s.isShard.Store(true)
 	return s.outsideWork(func(db sqlwork.Querier) error { return slotStatements.Init(ctx, db, record) })
 }
 
@@ -47,6 +50,29 @@ func (s *Store) ReadSlots(ctx context.Context) (records [][]byte, err error) {
 		return err
 	})
 	return records, err
+}
+
+// Its lock waits for every transaction that has a fence row. See [sqlwork.ShutOut].
+const shutOut = `ALTER TABLE keelwright_fence ALTER vetoed SET DEFAULT '` + sqlwork.ShutOut + `'::text::bool`
+
+// ShutOutReplicas is for [keelwright.Serve].
+func (s *Store) ShutOutReplicas(ctx context.Context) error {
+	var look, alter pgx.Batch
+	var done bool
+	look.Queue(`SELECT EXISTS (SELECT FROM pg_attrdef WHERE adrelid = 'keelwright_fence'::regclass AND strpos(pg_get_expr(adbin, 0), $1) > 0)`,
+		sqlwork.ShutOut).QueryRow(func(row pgx.Row) error { return row.Scan(&done) })
+	if err := s.durably(ctx, &look); err != nil || done {
+		return err
+	}
+	alter.Queue(`SELECT set_config('lock_timeout', '1s', true)`) // new work waits behind it
+	alter.Queue(shutOut)
+	err := s.durably(ctx, &alter)
+	if sqlState(err) == noPrivilege {
+		return keelwright.Decline("no slot can move until the owner of its tables has run: %s", shutOut)
+	} else if isConflict(err) {
+		return fmt.Errorf("%w: a transaction has kept keelwright_fence for over a second", keelwright.ErrConflict)
+	}
+	return err
 }
 
 // Slots implements [shard.Work].

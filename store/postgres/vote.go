@@ -60,11 +60,19 @@ type workSQL struct{ open, openOwn, check, exchange, recheck string }
 // savedAccess is a setting of our own. It has the application's access while the vote has put that aside.
 const savedAccess = "keelwright.access"
 
-func newWorkSQL(schema, fence string) workSQL {
+// openingSQL differs at a shard; see [sqlwork.ShutOut].
+func (s *Store) openingSQL() *workSQL {
+	if s.isShard.Load() {
+		return &s.shardSQL
+	}
+	return &s.workSQL
+}
+
+func newWorkSQL(schema, fence, unvetoed string) workSQL {
 	const saved = `(pg_catalog.current_setting('` + savedAccess + `')::pg_catalog.text[])`
 	sql := workSQL{
 		// This takes the placeholder and the name of the work's lock.
-		open: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea)
+		open: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea, ` + unvetoed + `)
 			RETURNING pg_try_advisory_xact_lock(hashtextextended($2::text, 0)), pg_backend_pid(), txid_current() % 4294967296,
 			current_setting('default_transaction_isolation'), tableoid, ` + markTransaction + `, hashtextextended($2::text, 0) & 4294967295`,
 
@@ -77,7 +85,7 @@ func newWorkSQL(schema, fence string) workSQL {
 			refuseIf(`NOT pg_catalog.pg_try_advisory_xact_lock(`+lockOf(`$4::pg_catalog.bytea`, fence)+`)`, foundAttempt) + `)`,
 
 		// This puts the part's key in the place of the placeholder, and fails if the part has a row. An UPDATE would have a plan.
-		exchange: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea) ON CONFLICT (part) DO UPDATE SET part = $2::bytea
+		exchange: `INSERT INTO ` + schema + `.keelwright_fence VALUES ($1::bytea, false) ON CONFLICT (part) DO UPDATE SET part = $2::bytea
 			RETURNING ` + refuseIf(`part <> $2::bytea OR vetoed`, foundEnded),
 
 		// These expressions take the part's series and epoch, and the id of the work's transaction.

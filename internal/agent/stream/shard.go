@@ -53,5 +53,10 @@ func (s *store) ReadSlots(ctx context.Context) ([][]byte, error) {
 	return s.WorkStore.(shard.Store).ReadSlots(ctx)
 }
 
+// ShutOutReplicas implements [shard.Store].
+func (s *store) ShutOutReplicas(ctx context.Context) error {
+	return s.WorkStore.(shard.Store).ShutOutReplicas(ctx)
+}
+
 // Slots implements [shard.Work].
 func (w *work) Slots() shard.Tx { return w.Work.(shard.Work).Slots() }

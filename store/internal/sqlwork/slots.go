@@ -24,6 +24,10 @@ func slotKey(slot shard.Slot) []byte {
 	return binary.BigEndian.AppendUint16([]byte("keelwright: the record of slot"), uint16(slot))
 }
 
+// ShutOut is in the error of a process that does not know that its store is a shard. Every release puts a row in keelwright_fence before
+// it holds a part, and leaves the column vetoed to its default. A shard gives a value instead, and makes that default an expression that fails.
+const ShutOut = "a shard needs KEELWRIGHT_SHARDED"
+
 // pageRows bounds the rows or claims that one transaction copies.
 const pageRows = 500
 

@@ -1,0 +1,77 @@
+package shards
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+var sqlKinds = map[string]localdb.Kind{"postgres": localdb.Postgres, "mariadb": localdb.MariaDB, "mysql": localdb.MySQL}
+
+// A part that is held is a vote, which a coordinator that was cut off may count at any time. So none may come to be held.
+func TestAReplicaFromBeforeTheSplitHoldsNoPartOnceASlotHasMoved(t *testing.T) {
+	t.Parallel()
+	for name, kind := range sqlKinds {
+		t.Run(name, func(t *testing.T) {
+			b := newBank(t, onServer(kind)).split(2)
+			deposit := customerAt(shard.Slots) + "/late"
+			replica, c := b.branches[0].open().(keelwright.WorkStore), b.dial("desk")
+			ways := map[string]func(context.Context, keelwright.Request) error{
+				"a payload": replica.Prepare,
+				"work": func(ctx context.Context, req keelwright.Request) error {
+					work, err := replica.Begin(ctx, service, keelwright.WorkInfo{})
+					if err != nil {
+						return err
+					}
+					return work.Prepare(ctx, req)
+				},
+			}
+			prepare := func(way string) error {
+				part := keelwright.Part{Tx: must(c.Begin(b.ctx(), op(deposit))).ID(), Service: service}
+				err := ways[way](b.ctx(), keelwright.Request{Part: part, Payload: []byte(deposit), Roster: []byte("roster")})
+				check(replica.Abort(b.ctx(), part))
+				return err
+			}
+			for way := range ways {
+				b.eventually("the replica holds "+way+" before the move", func() bool { return prepare(way) == nil })
+			}
+			b.moveOnce()
+			for way := range ways {
+				b.wantError(prepare(way), "KEELWRIGHT_SHARDED")
+			}
+			// The first release names no such column, and keeps the sql_mode that it is given.
+			earlier := must(b.branches[0].(sqlBranch).db.Begin())
+			if kind != localdb.Postgres {
+				must(earlier.Exec(`SET sql_mode = ''`))
+			}
+			_, err := earlier.Exec(`INSERT INTO keelwright_fence (part) VALUES ('a part')`)
+			b.wantError(err, "KEELWRIGHT_SHARDED")
+			check(earlier.Rollback())
+
+			stays := customerIn(false) + "/stays"
+			b.deposit(c, stays)
+			check(b.mover().Repair(b.ctx(), 2))
+			b.audit(stays)
+		})
+	}
+}
+
+// moveOnce gives the last slot to the second shard.
+func (b *bank) moveOnce() {
+	ctx, stop := context.WithCancel(b.ctx())
+	defer stop()
+	m, moved := b.mover(), false
+	m.Report = func(format string, args ...any) {
+		if b.Logf(format, args...); strings.HasPrefix(format, "moved") {
+			moved = true
+			stop()
+		}
+	}
+	if err := m.Spread(ctx, 2); !moved {
+		b.Fatal(err)
+	}
+}
