@@ -66,13 +66,17 @@ func (h *handlers) has(c *connection, service string) bool {
 	return slices.Contains(h.of[service], c)
 }
 
-// pick returns each of a service's connections in turn, or nil if it has none.
+// pick returns each of a service's connections in turn, or nil if it has none. It passes over one that is swamped, unless all are.
 func (h *handlers) pick(giveUp <-chan struct{}, service string) *connection {
 	for {
 		h.mu.Lock()
 		if takers := h.of[service]; len(takers) > 0 {
 			defer h.mu.Unlock()
-			h.turn++
+			for range takers {
+				if h.turn++; !takers[h.turn%len(takers)].isSwamped() {
+					break
+				}
+			}
 			return takers[h.turn%len(takers)]
 		}
 		mayWait := time.Since(h.changed) < reconnectWait

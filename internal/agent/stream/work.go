@@ -46,10 +46,12 @@ func (s *store) Begin(ctx context.Context, service string, info keelwright.WorkI
 func (s *store) begin(ctx context.Context, service string, info keelwright.WorkInfo) (_ *work, err error) {
 	w := new(work)
 	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil && !info.OnlyReadsClaims && info.Client != shard.Mover {
-		w.holder = s.server.handlers.pick(ctx.Done(), service)
+		if w.holder = s.server.handlers.pick(ctx.Done(), service); w.holder != nil && w.holder.isSwamped() {
+			return nil, errBehind
+		}
 	}
 	if records, ok := s.WorkStore.(borrower); ok && w.holder != nil && w.holder.lender.Load() != nil {
-		w.loan = w.holder.newLoan()
+		w.loan = w.holder.newLoan(ctx.Value(callerKey{}) == nil)
 		w.Work, err = records.BeginOn(ctx, w.holder.lender.Load(), w.loan, service, info)
 	} else {
 		w.Work, err = s.WorkStore.Begin(ctx, service, info)

@@ -40,6 +40,12 @@ def outside() -> Iterator[None]:
         yield
 
 
+def in_excess_request() -> bool:
+    """Returns whether the calling code serves a request that should begin no transaction."""
+    request = _ordinary.get()
+    return request is not None and request.excess and not request.ended
+
+
 def refuse_unless_ordinary(what: str, remedy: str, handler: Ordinary | None = None) -> None:
     """Lets work through only if its context, or the handle of a handler with no ticket, shows that no transaction is waiting for it."""
     refuse_in_transaction(what, remedy)

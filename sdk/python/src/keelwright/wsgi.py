@@ -9,8 +9,9 @@ from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 from wsgiref.util import is_hop_by_hop
 
 from ._agent import Agent
+from ._backlog import Backlog
 from ._errors import KeelwrightError
-from ._exchange import REQUEST_WAIT
+from ._exchange import REQUEST_WAIT, TOO_FAR_BEHIND
 from ._held import ADMITTED_KEY, Admitted, Response, refused, unavailable
 from ._ordinary import within
 from ._scope import Ordinary
@@ -26,13 +27,17 @@ class Middleware:
             raise TypeError("Middleware takes the application, and then a Keelwright")
         self._app = app
         self._kw = kw
+        self._backlog = Backlog(kw)
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         if environ.setdefault(ADMITTED_KEY, None):  # a mounted application may have the middleware too
             return self._app(environ, start_response)
+        excess = self._backlog.is_excess(environ.get("gunicorn.socket") or environ.get("werkzeug.socket"))
         if (ticket := environ.pop("HTTP_KEELWRIGHT_TICKET", None)) is None:
-            return self._serve_ordinary(environ, start_response)
+            return self._serve_ordinary(Ordinary(excess=excess), environ, start_response)
         try:
+            if excess:
+                raise KeelwrightError(TOO_FAR_BEHIND)
             with self._kw._working(), Ordinary() as around, within(around):
                 response = self._join(ticket, around, environ)
         except KeelwrightError as error:
@@ -41,9 +46,9 @@ class Middleware:
         start_response(f"{response.status} {http.client.responses.get(response.status, 'Unknown')}", headers)
         return [b"".join(response.body)]
 
-    def _serve_ordinary(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+    def _serve_ordinary(self, request: Ordinary, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         with ExitStack() as stack:
-            with within(request := stack.enter_context(Ordinary())):
+            with within(stack.enter_context(request)):
                 body = self._app(environ, start_response)
             if type(body) in (list, environ.get("wsgi.file_wrapper")):  # these run no more of its code, and a server has faster ways to send them
                 return body
