@@ -40,7 +40,7 @@ const (
 
 	// PauseNoticeTag is the tag of the Response that has a PauseNotice. That of any call is odd.
 	PauseNoticeTag = 4
-	// PauseNoticeInterval is how often a notice is repeated while a pause is being renewed.
+	// PauseNoticeInterval is how often a notice is repeated while a pause lasts.
 	PauseNoticeInterval = 400 * time.Millisecond
 )
 

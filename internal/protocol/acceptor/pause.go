@@ -113,10 +113,11 @@ func (a *Acceptor) onPauseOrder(from *session, m protocol.Request) {
 	a.sendJSON(from, m.Tag, report)
 }
 
-// expirePauses ends those whose operators have gone.
+// expirePauses ends those whose operators have gone. It repeats the notice until then, or the callers would try again and again.
 func (a *Acceptor) expirePauses() {
 	before := len(a.pauses.all)
-	if a.pauses.all = slices.DeleteFunc(a.pauses.all, func(p pause) bool { return a.now >= p.until }); len(a.pauses.all) < before {
+	a.pauses.all = slices.DeleteFunc(a.pauses.all, func(p pause) bool { return a.now >= p.until })
+	if len(a.pauses.all) < before || before > 0 && a.now >= a.pauses.noticeDue {
 		a.announcePauses()
 	}
 }

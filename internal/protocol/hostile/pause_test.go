@@ -1,0 +1,41 @@
+package hostile
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// A client forgets a notice that is not repeated. Its callers would then redo their steps, and take their locks, many times a second.
+func TestCallersWaitQuietlyUntilThePauseOfADeadOperatorEnds(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, production)
+	began, lastPaused, resumed := g.now, g.now, 0
+	g.client(0, "web").react = func(m protocol.Message) {
+		r, ok := m.(protocol.Response)
+		if !ok || r.Tag != protocol.PauseNoticeTag {
+			return
+		}
+		var notice protocol.PauseNotice
+		if err := json.Unmarshal(r.Body, &notice); err != nil {
+			t.Fatal(err)
+		}
+		if silence := g.now - lastPaused; silence > 2*protocol.PauseNoticeInterval {
+			t.Errorf("the client heard nothing of the pause for %v", silence)
+		}
+		if len(notice.Services) > 0 {
+			lastPaused = g.now
+		} else {
+			resumed++
+		}
+	}
+	operator := g.join(0, protocol.Identity{Role: protocol.RoleClient, Holder: "admin", LookupsOnly: true})
+	operator.say(protocol.Request{Tag: 1, Body: []byte(`{"ID": 1, "Serial": 1, "Services": ["yard"], "Hold": true}`)})
+	g.run(10 * ms)
+	operator.leave()
+	if g.run(protocol.PauseLease + time.Second); resumed != 1 || lastPaused > began+protocol.PauseLease+10*ms {
+		t.Errorf("the client was last told of the pause after %v, and %d times of its end", lastPaused-began, resumed)
+	}
+}
