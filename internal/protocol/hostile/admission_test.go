@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
 // The vessel never answers, so whatever the flooder gets in stays in.
@@ -124,5 +125,40 @@ func TestTransactionsThatWaitForDeadServicesLeaveRoomForOthers(t *testing.T) {
 	web.mustCommit(100, "yard")
 	if g.run(10 * time.Second); g.members[0].Status().InFlight > 0 {
 		t.Errorf("%d are still pending, though nobody asks about them", g.members[0].Status().InFlight)
+	}
+}
+
+// The acceptors are short of CPU, so they hold back some of a thousand recoveries.
+func TestOnlyItsOwnTransactionsGiveWayToACredentialsLookups(t *testing.T) {
+	t.Parallel()
+	const offered = 200
+	for name, c := range map[string]struct {
+		asker  string
+		locked bool
+		want   int
+	}{
+		"another's lookups":            {asker: "curious", want: offered},
+		"its own lookups":              {asker: "web", want: flow.LeastInFlight},
+		"parts that a service has too": {asker: "curious", locked: true, want: flow.LeastInFlight},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, production)
+			g.service(0, "yard", "yard").willing()
+			vessel, asker, web := g.service(0, "vessel", "vessel"), g.client(0, c.asker), g.client(0, "web")
+			g.members[0].queueing = 100 * ms
+			for range 1000 {
+				ask := g.askAbout(web.epoch, "vessel")
+				if asker.say(protocol.Ask{ID: ask.ID}); c.locked {
+					vessel.say(ask)
+				}
+			}
+			g.run(300 * ms)
+			for range offered {
+				web.submit("yard")
+			}
+			if g.run(50 * ms); len(web.told) != c.want {
+				t.Errorf("%d of %d were let in, want %d", len(web.told), offered, c.want)
+			}
+		})
 	}
 }

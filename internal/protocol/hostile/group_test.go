@@ -70,6 +70,7 @@ type member struct {
 
 	mostRanges int                    // in a gossiped series
 	behind     time.Duration          // on every link
+	queueing   time.Duration          // what a shortage of CPU adds to each round trip
 	onSend     func(protocol.Message) // optional
 }
 
@@ -161,7 +162,7 @@ func (g *group) decode(envelope []byte) (m protocol.Message) {
 	return m
 }
 
-func (m *member) RoundTrip(protocol.Peer) time.Duration { return ms }
+func (m *member) RoundTrip(protocol.Peer) time.Duration { return ms + m.queueing }
 func (m *member) Distance(protocol.Peer) time.Duration  { return m.g.distance }
 
 func (m *member) Behind(protocol.Time, protocol.Peer) time.Duration { return m.behind }
