@@ -4,6 +4,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -11,6 +12,7 @@ import (
 const (
 	lossRefused     = "loss-refused"
 	needsNoOperator = "needs-no-operator"
+	wordIsALine     = "word-is-a-line"
 	foreignParts    = "foreign-parts"
 )
 
@@ -40,9 +42,14 @@ func (c *checker) checkAdmissions(all []*transaction) {
 		}
 	}
 	for service, events := range c.admissions {
+		var stop event
 		for _, e := range events {
-			if e.Kind == turnedAway {
+			switch e.Kind {
+			case turnedAway:
+				stop = e
 				c.checkReasonToStop(e, asks[service])
+			case admitted:
+				c.checkWord(stop, e, all)
 			}
 		}
 	}
@@ -113,6 +120,29 @@ func (c *checker) checkReasonToStop(stop event, asks []time.Duration) {
 	case c.nextBoot(stop.Node, word+restartTime) < stop.At && !anyBetween(asks, word, stop.At): // it was killed before it could use the word
 	default:
 		c.fail(needsNoOperator, "", "%s had lost nothing since the operator's word, and stopped: %s", stop.Node, stop.Text)
+	}
+}
+
+// checkWord lets a store prepare nothing in the epochs that an operator's word gave up, since a later loss there would pass unseen.
+// Those are the epoch of the lost transaction that its stop named, and all that were over. The news of an epoch's end may meet a stall.
+func (c *checker) checkWord(stop, word event, all []*transaction) {
+	seriesOf := func(epoch string) string { return epochOf(strings.TrimSuffix(epoch, "-")) }
+	current, lost := map[string]string{}, map[string]string{} // by series; ids sort in the order of their epochs
+	for epoch, seen := range c.epochs {
+		if seen < word.At-longestStall {
+			current[seriesOf(epoch)] = max(current[seriesOf(epoch)], epoch)
+		}
+	}
+	if i := slices.IndexFunc(all, func(tx *transaction) bool { return strings.Contains(stop.Text, tx.Tx) }); i >= 0 {
+		lost[seriesOf(epochOf(all[i].Tx))] = epochOf(all[i].Tx)
+	}
+	for _, tx := range all {
+		epoch := epochOf(tx.Tx)
+		last, hasLost := lost[seriesOf(epoch)]
+		if (epoch < current[seriesOf(epoch)] || hasLost && epoch <= last) &&
+			slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == locked && e.Node == word.Node && e.At > word.At }) {
+			c.fail(wordIsALine, tx.Tx, "%s prepared it after the operator's word had given up its epoch; its id is from %v before", word.Node, word.At-tx.At)
+		}
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright"
 )
 
 func breaks(events []event, s settings, rule string) bool {
@@ -89,18 +91,43 @@ func TestAServiceMayBeCalledUnreachableFromItsLossUntilItStops(t *testing.T) {
 	const refusal = "0 a0 joined; 10 c begun; 11 c told refused since=10 wait=8;"
 	for rest, broken := range map[string]bool{
 		"":                                      true,
-		"10.5 s store-lost; 11.6 s turned-away": false,
-		"10.5 s store-lost":                     true,
-		"10.5 s store-lost; 12.6 s turned-away": true,
-		"10.5 z store-lost; 11.6 z turned-away": true,
+		"10.2 s store-lost; 11.6 s turned-away": false,
+		"10.5 s store-lost; 11.6 s turned-away": true,
+		"10.2 s store-lost":                     true,
+		"10.2 s store-lost; 12.3 s turned-away": true,
+		"10.2 z store-lost; 11.6 z turned-away": true,
 		"11.1 s store-lost; 11.6 s turned-away": true,
 		"8.5 s store-lost; 9.6 s turned-away":   true,
+
+		"10 s down; 10.5 s store-lost; 10.6 s up; 11.6 s turned-away": false,
+		"10 s down; 10.1 s up; 10.5 s store-lost; 11.6 s turned-away": true,
 	} {
-		events := parse(t, refusal+rest)
-		for i := range events {
-			events[i].Service = "s"
+		for _, cause := range []keelwright.Cause{keelwright.CauseUnreachable, keelwright.CauseBusy} {
+			events := parse(t, refusal+rest)
+			for i := range events {
+				events[i].Service, events[i].Cause = "s", cause.String()
+			}
+			if breaks(events, settings{}, stallsCostTime) != (broken || cause == keelwright.CauseBusy) {
+				t.Errorf("%q was misjudged for the cause %v", rest, cause)
+			}
 		}
-		if breaks(events, settings{}, stallsCostTime) != broken {
+	}
+}
+
+func TestNothingIsPreparedInAnEpochThatAWordGaveUp(t *testing.T) {
+	const record = "0 a0 joined; 10 c begun tx=e-2-a; 12.9 s turned-away text=e-2-lost; 13 s admitted;"
+	const after = "15 s locked tx=e-2-a;"
+	for rest, broken := range map[string]bool{
+		after:                             false,
+		after + "11 c begun tx=e-2-lost":  true,
+		after + "12.2 c begun tx=e-3-b":   true,
+		after + "12.4 c begun tx=e-3-b":   false,
+		after + "11 c begun tx=other-3-b": false,
+
+		"12 s locked tx=e-2-a; 11 c begun tx=e-3-b": false,
+		"15 z locked tx=e-2-a; 11 c begun tx=e-3-b": false,
+	} {
+		if breaks(parse(t, record+rest), settings{}, wordIsALine) != broken {
 			t.Errorf("%q was misjudged", rest)
 		}
 	}

@@ -48,5 +48,5 @@ var rules = []string{
 	oneCommit, sawWhatCommits, errorIsFinal, resultKept, readYourWrites, leaseEnds, neverOversold, resultInTime,
 	waitsASecond, ticketOnce, publishedIfCommitted, inKeyOrder, keptSecret, splitIsLogged, safeVote, slowAlone,
 	lossRefused, needsNoOperator, foreignParts, wholeHandler, keyIsPrivate, noFrozenLock,
-	booksBalance, pauseHolds, workResumes, backOnUDP, oneOwner, needsBy, redirected, repairFirst,
+	wordIsALine, booksBalance, pauseHolds, workResumes, backOnUDP, oneOwner, needsBy, redirected, repairFirst,
 }

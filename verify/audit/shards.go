@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -82,13 +83,18 @@ func (r *rig) startMover(args ...string) {
 
 func (r *rig) moves() int { return strings.Count(r.log(mover), "moved ") }
 
-// finishMoves wants the command to move something in each spell of patience. No time is promised for the whole.
+// finishMoves wants the command to move something in each spell of patience, and to end within four.
+// One that is only slow is still awaited, or the copy of its last move would look like doubled rows.
 func (r *rig) finishMoves() {
+	since := now()
 	for p := r.processes[mover]; !p.exited(); {
 		before := r.moves()
 		r.await("a slot to move", func() bool { return p.exited() || r.moves() > before })
 	}
 	r.reap(mover, patience)
+	if took := r.processes[mover].ended - since; took > 4*patience {
+		r.record.add(event{Kind: broke, Node: mover, Text: fmt.Sprintf("took %v to end, with %d moves so far", took, r.moves())})
+	}
 	r.record.add(event{Kind: reached, Text: slotsMoved, Count: r.moves()})
 }
 

@@ -220,7 +220,7 @@ func (c *checker) refusedForAStall(tx *transaction, e event) bool {
 		slices.ContainsFunc(c.upsets, func(t time.Duration) bool { return from < t && t < e.At }) {
 		return false
 	}
-	if c.awaitsWord(e.Service, e.Since, e.At) {
+	if c.refusedForALoss(e) {
 		return false
 	}
 	first, last := forever, time.Duration(0)
@@ -232,12 +232,18 @@ func (c *checker) refusedForAStall(tx *transaction, e event) bool {
 	return last == 0 || last-first < longestStall
 }
 
-// awaitsWord reports whether a service's store had gone back, and was about to be refused for that, at some time in a stretch.
-// It may take no work from the loss on, although its process has noticeTime in which to end.
-func (c *checker) awaitsWord(service string, from, to time.Duration) bool {
-	return slices.ContainsFunc(c.storeLosses[service], func(loss event) bool {
-		return loss.At < to && slices.ContainsFunc(c.admissions[service], func(e event) bool {
-			return e.Kind == turnedAway && max(from, loss.At) < e.At && e.At < loss.At+noticeTime
+// refusedForALoss reports a refusal that rightly calls a service down while its process runs. A store that has gone back may take
+// no work, and its process has noticeTime in which to end. With the failover before it, that outage must have outlasted any stall.
+func (c *checker) refusedForALoss(e event) bool {
+	return e.Cause == keelwright.CauseUnreachable.String() && slices.ContainsFunc(c.storeLosses[e.Service], func(loss event) bool {
+		outSince := loss.At
+		for _, o := range c.outages {
+			if o.fault == (fault{down, e.Service, ""}) && o.mayStart < loss.At && loss.At <= o.mayEnd {
+				outSince = o.mayStart
+			}
+		}
+		return loss.At < e.At && e.At-outSince >= longestStall && slices.ContainsFunc(c.admissions[e.Service], func(stop event) bool {
+			return stop.Kind == turnedAway && max(e.Since, loss.At) < stop.At && stop.At < loss.At+noticeTime
 		})
 	})
 }
