@@ -72,15 +72,16 @@ func (c *checker) outlivedOutcome(tx *transaction, service string) bool {
 
 // checkAwaited holds a late Await to the service's ledger. It may confirm only what is there, and must for the retention.
 func (c *checker) checkAwaited(tx *transaction, service string, f fate) {
-	e, ok := tx.first(awaited, service, "")
-	if !ok {
-		return
-	}
-	switch c.counts["awaited "+e.Result]++; {
-	case e.Result == confirmed && f == partGone:
-		c.fail(readYourWrites, tx.Tx, "Await confirmed a part that %s's store does not have", service)
-	case e.Result == unapplied && f == partKept && e.At-tx.Since < c.retention:
-		c.fail(resultKept, tx.Tx, "%s has applied its part, but Await said: %s", service, e.Text)
+	for _, e := range tx.events {
+		if e.Kind != awaited || e.Node != service {
+			continue
+		}
+		switch c.counts["awaited "+e.Result]++; {
+		case e.Result == confirmed && f == partGone:
+			c.fail(readYourWrites, tx.Tx, "Await confirmed a part that %s's store does not have", service)
+		case e.Result == unapplied && f == partKept && e.At-tx.Since < c.retention:
+			c.fail(resultKept, tx.Tx, "%s has applied its part, but Await said: %s", service, e.Text)
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ func TestAStoreThatGoesBackExcusesOnlyItsOwnPart(t *testing.T) {
 		{"and says so", forgot + "13 s lost-part", ""},
 		{"Await does not confirm it", forgot + "20 s awaited unapplied", ""},
 		{"or does", forgot + "20 s awaited confirmed", readYourWrites},
+		{"or does under another name", forgot + "20 s awaited unapplied; 21 s awaited confirmed", readYourWrites},
 		{"Await confirms what it kept", kept + "20 s awaited confirmed; 90 s applied", ""},
 		{"or does not", kept + "69.9 s awaited unapplied; 90 s applied", resultKept},
 		{"after the retention", kept + "70.1 s awaited unapplied; 90 s applied", ""},

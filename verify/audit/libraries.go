@@ -139,7 +139,8 @@ func (r *rig) launchApp(service string) *process {
 }
 
 // watchLocks asks a service's server twenty times a second which transactions it has. Each is dated from
-// the first look that found it to the last, and is timed anew once it has been prepared.
+// the first look that found it to the last, and is timed anew once it has been prepared. Autovacuum is
+// no part of any transaction, and may try for five seconds to truncate a table.
 func (r *rig) watchLocks(ctx context.Context, service string) {
 	db := postgreSQL.connect(home(r.dir, service))
 	defer db.Close()
@@ -148,6 +149,7 @@ func (r *rig) watchLocks(ctx context.Context, service string) {
 		since := now()
 		names, _ := column(ctx, db, `
 			SELECT CASE WHEN pid IS NULL THEN 'prepared ' ELSE 'open ' END || transactionid FROM pg_locks WHERE locktype = 'transactionid' AND granted
+				AND NOT EXISTS (SELECT FROM pg_stat_activity a WHERE a.pid = pg_locks.pid AND backend_type = 'autovacuum worker')
 			UNION SELECT 'leased ' || pid || ' ' || virtualtransaction FROM pg_locks WHERE relation = 'leased'::regclass AND mode = 'RowExclusiveLock' AND pid IS NOT NULL`)
 		for _, name := range names { // none if the server is down
 			e, ok := seen[name]

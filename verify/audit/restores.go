@@ -152,11 +152,17 @@ func (c *client) awaitParts(events []event) {
 			calls.Go(func() error {
 				ctx, cancel := context.WithTimeout(context.Background(), longWait)
 				defer cancel()
+				// A first shard's name stands for the later ones that took part too.
+				later := slices.DeleteFunc(slices.Clone(shards[1:]), func(shard string) bool { return unsharded(shard) != service || begins[i].Ops[shard] == "" })
 				e := event{Kind: awaited, Node: service, Tx: begins[i].Tx, Since: now(), Result: confirmed}
 				if _, err := c.Await(ctx, id, service); errors.Is(err, keelwright.ErrAborted) {
 					e.Result = aborted
-				} else if u, ok := errors.AsType[*keelwright.UnappliedError](err); err != nil && (!ok || slices.Contains(u.Services, service)) { // a first shard's name asks the others too
+				} else if err != nil && !blamesOnly(err, later) {
 					e.Result, e.Text = unapplied, err.Error()
+				} else if err == nil {
+					for _, shard := range later {
+						c.record.add(event{Kind: awaited, Node: shard, Tx: e.Tx, Since: e.Since, Result: confirmed})
+					}
 				}
 				c.record.add(e)
 				return nil
@@ -164,6 +170,12 @@ func (c *client) awaitParts(events []event) {
 		}
 	}
 	must(calls.Wait())
+}
+
+// blamesOnly reports whether Await says that some of these have not confirmed their parts, and that the rest have.
+func blamesOnly(err error, names []string) bool {
+	u, ok := errors.AsType[*keelwright.UnappliedError](err)
+	return ok && len(u.Services) > 0 && len(without(u.Services, names)) == 0
 }
 
 // restoredInCalm restores two stores and hurts nothing else, so that they have dropped their fences by the time that their parts are awaited.
