@@ -162,3 +162,25 @@ func TestOnlyItsOwnTransactionsGiveWayToACredentialsLookups(t *testing.T) {
 		})
 	}
 }
+
+func TestAFloodOfLookupsSlowsDownOnlyBesideAnothersTransactions(t *testing.T) {
+	t.Parallel()
+	const lookups = 400
+	for submitter, slowed := range map[string]bool{"web": true, "curious": false} {
+		g := newGroup(t, production)
+		g.service(0, "yard", "yard") // which never votes, so the transaction stays in flight
+		curious := g.client(0, "curious")
+		g.client(0, submitter).submit("yard")
+		g.members[0].queueing = 40 * ms
+		for range lookups {
+			curious.say(protocol.Ask{ID: g.invent(curious.epoch)})
+		}
+		if g.run(2 * time.Second); len(curious.told) < lookups != slowed {
+			t.Errorf("beside a transaction of %s, %d of %d were answered in two seconds", submitter, len(curious.told), lookups)
+		}
+		g.client(0, submitter).submit("yard")
+		if g.run(3 * time.Second); len(curious.told) < lookups {
+			t.Errorf("beside a transaction of %s, only %d of %d were answered in five seconds", submitter, len(curious.told), lookups)
+		}
+	}
+}
