@@ -1,6 +1,6 @@
 # core-91. After a replacement, the answer about an earlier abort waits for a service that is down
 
-**Fixed in part.** The wait for an abort that no store has heard of is the price of an odd group. The needless waits in the last paragraph are open, and `TestALookupOfAnAbortIsAnsweredThoughItsEpochWasSpilledBeforeAReplacement` is expected to fail.
+**Fixed in part.** The wait for an abort that no store has heard of is the price of an odd group. The needless waits in the last two paragraphs are open, and `TestALookupOfAnAbortIsAnsweredThoughItsEpochWasSpilledBeforeAReplacement` and `TestASuccessorTellsAnAbortFromAfterAReplacementWhileItsServicesAreDown` are expected to fail.
 
 **How it showed.** In a review of 9e38baea. Both services had discarded their parts and gone down, and then a machine was replaced. With every acceptor up, a lookup got no answer.
 [O14](../../docs/internals/promises.md) promises that each such wait ends when all acceptors can talk. No answer is wrong, and no lock waits.
@@ -20,3 +20,6 @@ Somebody else has tried to break the fix, by reading and with the simulator, and
 
 The wait is also still needless for an abort whose epoch had been spilled, as it is some 15 s after a machine dies, at a successor, and if each member that knew of the abort has restarted since its series opened.
 To end those, every list would have to say which of its aborts were older than the replacement. That is a new format for lists, in which a mistake gives a wrong answer. There was no time to build and check it, and the case above would remain.
+
+A successor asks even for aborts from *after* the replacement, since it does not know the founding from which its predecessor's stamps count. The audit's `three-to-six` fails in both ways.
+The offer of a series could say which it is. That was not built: it would have to be logged to outlast a restart, and the scenario would still fail for the earlier aborts.
