@@ -106,6 +106,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
 - [crowded-zones](crowded-zones.md): Coalescing across zones, and what a failure costs at peak.
 - [own-machines](own-machines.md): What limits the main job when services have machines and disks of their own.
+- [four-groups](four-groups.md): Whether the rate grows with the number of groups.
 - [runs-at-126a4212](runs-at-126a4212.md): Every run behind the results of that commit, beside `28b0bb78`, and what got worse.
 - [runs-at-35083f81](runs-at-35083f81.md): Every run behind the current results and the table of stores, and the collapse of `fleet`.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
