@@ -210,3 +210,9 @@ Every test passed there, but later rules had hidden two planted bugs. Another re
 
 - `unmet-service-does-not-exist`: bindings now also reach a new machine in `Entrust`, so its story holds that back too.
 - `slot-not-drained`: a process's first move now waits for every held part, so the test holds its part across the second.
+
+## A veto that only an absent member had heard
+
+Retractions changed the draws, and seed 2000000009 then failed P4. A store vetoed a part, two of five acceptors accepted that abort in ballot 0, and its proposer went away with another. The store was restored, and voted prepared to the last acceptor, which accepted a commit.
+Either value may have been chosen with the two that are away, so no design can decide. The guarantees list that wait: a restored service contradicts the acceptors.
+The oracle excused it only if a member of the majority had heard the veto from the service itself. It now also counts a member that has that abort of ballot 0 on its disk. **This excuses more than before,** and only where a commit stands beside such an abort.
