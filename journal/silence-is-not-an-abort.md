@@ -40,6 +40,16 @@ They are now all asked, and given half a second, only when no service has vetoed
 A single process that had voted would say so too. Now no process reports a part that it is discarding. And once in each series that a majority's restart has ended, "held" is ignored for 300 ms from a service with several replicas.
 To ask every replica would only end that wait sooner, and to excuse the run in the test would leave the split. Both changes only drop a message, which the model already allows.
 
+That left a store which fails to discard, and a slow one with replicas ([core-280](bugs/core-280-a-process-keeps-an-abort-to-itself.md)). A restart ends every session, so on each new session a process now *retracts* the aborted parts that its store still holds.
+After a majority's restart, a part that a connected credential has retracted does not count as held, unless the abort has another record. That too only drops a message. A retraction is a vote of "no" with a fixed reason, so the format is unchanged.
+
+| other option | why not |
+| --- | --- |
+| Report the part as vetoed. | A veto is durable, and counts as a witness after a replacement. This is only in memory. |
+| Never report a part that the store has failed to discard. | It would keep the others' locks while an acceptor is away, even with no restart. |
+| Forget an abort that the store fails to obey, and ask again. | Nothing is split, but the client's answer changes, though a process in reach knew better. |
+| Ask every replica before such a commit. | It takes a message for each replica and stranded transaction, just when a fleet is reconnecting. |
+
 **One state machine.** `doubt.go` and `witnesses.go` each had a round of questions of their own, and `findings.go` had the rules mixed with their transport. Package `dispute` now has the rules, the model calls them, and one loop asks.
 The four files had 921 lines, and the three that are left have 641, beside 347 in the package. So the code did not shrink. The wait, and the keeping of lists, took what the filter and the second round gave back.
 
@@ -63,7 +73,7 @@ Let every service hold its part, and let no acceptor have a record. There are th
 In the first no disk is bad, so P4 demands a decision. That decision contradicts the client in one of the other two. So no design keeps an outcome that only a client had.
 
 The same goes for a service that had heard of the outcome only in the memory of a replica which is now out of reach, since that cannot be told from one that has died. If it comes back and applies its part, the transaction is split.
-So it is if a store fails to discard a part, or takes longer than those 300 ms, and does so after the commit.
+So it is if the process that knows of an abort is stalled, or has yet to reconnect, when another replica reports the part.
 
 `TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing` shows the limit. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
 

@@ -136,6 +136,7 @@ func TestAnAbortThatIsBeingObeyedOutlastsEveryDisksLastWrites(t *testing.T) {
 				r.delay("port", "Inquiry")
 			}
 			r.loseEveryLastWrite()
+			r.delay("A B C", "Vote") // port's retraction may be late
 			if r.up("vessel"); asked == "replica" {
 				r.up("replica")
 			}
@@ -159,7 +160,7 @@ func TestAnAbortThatIsBeingObeyedOutlastsEveryDisksLastWrites(t *testing.T) {
 
 // The same, but port's store fails to discard the part for a while. Its only process stays in reach.
 func TestAnAbortThatAStoreHasFailedToObeyOutlastsEveryDisksLastWrites(t *testing.T) {
-	withOpenBug(t, "core-280", "the store obeys at once", func(t *testing.T, isControl bool) {
+	withControl(t, "the store obeys at once", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
 		port := r.process("port")
 		port.store.failsToFinish = !isControl
@@ -176,6 +177,33 @@ func TestAnAbortThatAStoreHasFailedToObeyOutlastsEveryDisksLastWrites(t *testing
 		r.require("port discards t1")
 		r.requireOneOutcome()
 	})
+}
+
+// The same, but port's store takes ten seconds, and only its other replica is asked about the part.
+func TestAnAbortThatASlowReplicaIsObeyingOutlastsEveryDisksLastWrites(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	port := r.process("port")
+	port.store.cannotFinish = true
+	r.backUp()
+	r.delay("A B C", "Vote DirectVote Report")
+	r.delay("vessel client", "Decision Accepted")
+	id := r.submit("A")
+	r.run(4 * time.Second)
+	r.down("vessel", "client")
+	r.lose()
+	replica := r.add("replica", port.who)
+	replica.store = &store{owner: replica, memory: port.store.memory.clone()}
+	r.loseEveryLastWrite()
+	r.delay("port", "Inquiry")
+	r.up("vessel", "replica")
+	r.run(10 * time.Second)
+
+	r.require("vessel discards t1") // which has not waited for port's store
+	port.store.cannotFinish = false
+	port.store.Finish(protocol.Part{ID: id, Service: "port"}, protocol.Aborted)
+	r.run(5 * time.Second)
+	r.requireOneOutcome()
 }
 
 func TestWorkAvoidsASlowReplicaUntilItRecoversOrIsTheOnlyOne(t *testing.T) {

@@ -501,7 +501,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [core-263](core-263-a-replica-was-taken-for-another-cluster.md) | Replicas that first started together could be turned away as another cluster's | fixed |
 | [core-270](core-270-a-lost-part-commits-late.md) | A part that its store has lost can commit after its key was free | fixed |
 | [core-271](core-271-one-cut-link-stops-the-floors.md) | A service that cannot reach one acceptor of an odd group raises no floor | fixed |
-| [core-280](core-280-a-process-keeps-an-abort-to-itself.md) | After more than F old disks, a process that knows of an abort says only that its part is held | open |
+| [core-280](core-280-a-process-keeps-an-abort-to-itself.md) | After more than F old disks, a process that knows of an abort says only that its part is held | fixed |
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |

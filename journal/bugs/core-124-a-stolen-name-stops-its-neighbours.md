@@ -4,6 +4,7 @@
 
 **How it showed.** Simulator seed 55000045, against P4. One store served two services, and a thief had a credential for one of them. It gave that name to another store, and the other service's transactions were no longer decided.
 That breaks C2 until the credential is revoked. No outcome changes. It takes a credential that has only some of a store's names.
+Seed 24051001014, whose late lookup was at first not explained, was this too: a forged message happened to be a claim, in a range where no operator gives a name back.
 
 **Cause.** A store is accepted for all of its names or for none (`review`, in `acceptor/bindings.go`), and stops when it is turned away.
 

@@ -32,6 +32,12 @@ var silenceBugs = []bug{
 	{"discarded-part-is-held", "A service that has voted says that it holds a part which it is discarding.", []edit{
 		{protocol, "return s.aborted() && s.state != stuck", "return s.aborted() && s.state != stuck && (s.vote == nil || !s.vote.Prepared)"},
 	}},
+	{"retracted-part-counts", "A part counts as held, though a process of its service has said that it was aborted.", []edit{
+		{protocol, " || iq.wasRetracted(c, m)", ""},
+	}},
+	{"abort-is-kept-to-itself", "A process does not tell a restarted acceptor of the aborts that it has yet to obey.", []edit{
+		{protocol, "	p.retractAll()\n", ""},
+	}},
 	{"earlier-builds-aborts-are-overruled", "A commit is forced in an epoch of which an earlier build has told some aborts.", []edit{
 		{protocol, "return c.Bound() || !c.AnyTold", "return true"},
 	}},

@@ -210,6 +210,9 @@ func (p *Participant) report(f pendingReport) {
 	if f.State == protocol.PartHeld && f.Register.Outcome == protocol.Committed && (s.aborted() || f.local.aborted()) {
 		return
 	}
+	if f.State == protocol.PartHeld && s.aborted() {
+		p.retract(s)
+	}
 	if f.State == protocol.PartHeld && p.holdsBack(f) {
 		return
 	}
@@ -227,6 +230,26 @@ func (p *Participant) report(f pendingReport) {
 	}
 }
 
+// retractAll follows each new session, which may be to an acceptor that has lost its last writes.
+func (p *Participant) retractAll() {
+	for _, tx := range p.schedule.Scheduled() {
+		for _, s := range tx.parts {
+			if s.aborted() {
+				p.retract(s)
+			}
+		}
+	}
+}
+
+// retract keeps the acceptors from committing an aborted part on the ground that it is held; see acceptor/unrecorded.go.
+func (p *Participant) retract(s *localPart) {
+	for _, a := range p.Online {
+		if a.Group() == s.tx.id.Epoch.Series.Group() {
+			p.Send(a, protocol.Retraction(s.part()))
+		}
+	}
+}
+
 // pastFirstVote reports whether a part, which may be nil, has voted prepared or has its outcome.
 func (s *localPart) pastFirstVote() bool {
 	return s != nil && (s.tx.outcome != protocol.Undecided || s.vote != nil && s.vote.Prepared)
@@ -236,5 +259,5 @@ func (s *localPart) pastFirstVote() bool {
 func (s *localPart) aborted() bool { return s != nil && s.tx.outcome == protocol.Aborted }
 
 // discarding reports whether a part, which may be nil, has learned of an abort and is about to be released.
-// One that the store fails to release must not keep the others waiting.
+// One that the store fails to release must not keep the others waiting, so it is reported, and retracted.
 func (s *localPart) discarding() bool { return s.aborted() && s.state != stuck }
