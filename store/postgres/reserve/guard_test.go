@@ -337,3 +337,15 @@ func TestAWideningHidesNoRewriteOfTheKey(t *testing.T) {
 	h.want(h.abort(1), errFailed, "has been replaced")
 	h.wantNumber(`SELECT sum(n) FROM quays`, 14)
 }
+
+func TestACountersOldNotesArePruned(t *testing.T) {
+	h := newHarbor(t)
+	var history string
+	h.ok(h.QueryRow(`SELECT table_name FROM information_schema.columns WHERE table_schema = current_schema() AND column_name = 'counts'`).Scan(&history))
+	h.ok(h.prepare(1, aurora(1)), h.abort(1))
+	h.Do(`INSERT INTO keelwright_log VALUES (100000, 1, 100000, true, '{}', '{}', '{}')`) // as if another replica had been busy
+	h.ok(h.prepare(2, aurora(1)), h.commit(2))
+	h.wantNumber(`SELECT count(*) FROM `+history, 3)
+	h.ok(h.store.Forget(t.Context(), sqltest.Above))
+	sqltest.Eventually(t, "only the recent note is left", func() bool { return h.Number(`SELECT count(*) FROM `+history) == 1 })
+}
