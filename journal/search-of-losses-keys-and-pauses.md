@@ -45,3 +45,4 @@ The oracle was left as it is, so such seeds will recur.
 ## Not explained
 
 In seed 24051001014, at 926c8e03, a lookup by id of a refused transaction had no answer after five seconds. Its group was retiring, and a majority had restarted. The abort was presumed, and no lock waited.
+It has since been traced to [core-124](bugs/core-124-a-stolen-name-stops-its-neighbours.md).

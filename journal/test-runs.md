@@ -216,3 +216,10 @@ Every test passed there, but later rules had hidden two planted bugs. Another re
 Retractions changed the draws, and seed 2000000009 then failed P4. A store vetoed a part, two of five acceptors accepted that abort in ballot 0, and its proposer went away with another. The store was restored, and voted prepared to the last acceptor, which accepted a commit.
 Either value may have been chosen with the two that are away, so no design can decide. The guarantees list that wait: a restored service contradicts the acceptors.
 The oracle excused it only if a member of the majority had heard the veto from the service itself. It now also counts a member that has that abort of ballot 0 on its disk. **This excuses more than before,** and only where a commit stands beside such an abort.
+
+## 30,000 fresh seeds at d365d9fb, with retractions
+
+They were 1,500 from 62,000,000 within each of 20 ranges. One failed, and changed no outcome.
+
+**23062000478.** An emptied store was accepted by an operator's word while two acceptors of five were away. When they returned, it was turned away again for a commit from before the word.
+We first guessed that only the absent members knew of that series, and then that the mark had no room for it. Both were wrong: the others had named it, among 42.
