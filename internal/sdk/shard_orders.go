@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/shard"
 )
@@ -111,19 +112,30 @@ func checkEmpty(ctx context.Context, tx shard.Tx, slots shard.Range) error {
 	return err
 }
 
+// fillFor is how long a page that has room goes on being filled. It is a small part of a lease.
+const fillFor = 200 * time.Millisecond
+
+// exportPage goes on from the rows to the keys, since each further page keeps the slots closed for one more transaction.
 func exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ []byte, err error) {
-	var page shard.Page
-	var next []byte
-	if len(o.Data) > 0 && o.Data[0] == keysCursor {
-		if page.Claims, next, err = exportKeys(ctx, tx, o.Range, o.Data[1:]); len(next) > 0 {
-			page.Next = append([]byte{keysCursor}, next...)
+	page, began := shard.Page{Next: o.Data}, time.Now()
+	for {
+		var found []shard.Row
+		var next []byte
+		if len(page.Next) > 0 && page.Next[0] == keysCursor {
+			found, next, err = exportKeys(ctx, tx, o.Range, page.Next[1:])
+			if page.Claims, page.Next = append(page.Claims, found...), nil; len(next) > 0 {
+				page.Next = append([]byte{keysCursor}, next...)
+			}
+		} else if page.Rows, next, err = tx.Rows(ctx, o.Range, page.Next[min(1, len(page.Next)):]); len(next) > 0 {
+			page.Next = append([]byte{rowsCursor}, next...)
+			return page.Encode(), err
+		} else {
+			page.Next = []byte{keysCursor}
 		}
-	} else if page.Rows, next, err = tx.Rows(ctx, o.Range, o.Data[min(1, len(o.Data)):]); len(next) > 0 {
-		page.Next = append([]byte{rowsCursor}, next...)
-	} else {
-		page.Next = []byte{keysCursor}
+		if b := page.Encode(); err != nil || page.Next == nil || len(b) >= shard.PageBytes/2 || time.Since(began) > fillFor {
+			return b, err
+		}
 	}
-	return page.Encode(), err
 }
 
 func importPage(ctx context.Context, tx shard.Tx, o shard.Order) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -130,9 +129,14 @@ func (t *slotTx) Drain(ctx context.Context, _ shard.Range) error {
 		if polls == drainPolls || sqlstore.Sleep(ctx, drainPoll) != nil {
 			return keelwright.ErrConflict
 		}
-		var now []keelwright.Part
-		now, err = uncommitted(ctx, conn, nil, end)
-		earlier = slices.DeleteFunc(earlier, func(p keelwright.Part) bool { return !slices.Contains(now, p) })
+		for len(earlier) > 0 && err == nil { // one by one, since a busy store's fence has many thousands of rows
+			var still []keelwright.Part
+			key := sqlstore.Key(earlier[0])
+			if still, err = uncommitted(ctx, conn, key, append(key, 0)); len(still) > 0 {
+				break
+			}
+			earlier = earlier[1:]
+		}
 	}
 	return err
 }

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// closedFor is how long slots should be closed at a time. A move takes more slots if the last was quicker, and fewer if not.
-	closedFor = 200 * time.Millisecond
 	// retryAfter is the pause after a failure that may pass, as when a shard is down.
 	retryAfter = 250 * time.Millisecond
 	// maxYield bounds the further pause of a command that another keeps getting ahead of.
@@ -129,14 +127,11 @@ func (m *Mover) Spread(ctx context.Context, shards int) error {
 		}
 		closed, copying, err := m.move(ctx, move)
 		if err != nil {
+			batch = max(batch/2, 1) // its pages may have been too much for the store
 			return false, err
 		}
 		m.Report("moved %v from %s to %s, closed for %v; %d to go", move.Range, m.name(move.From), m.name(move.To), closed.Round(time.Millisecond), left-move.Len())
-		if copying < closedFor/2 {
-			batch = min(2*batch, shard.MaxBatch)
-		} else if copying > closedFor {
-			batch = max(batch/2, 1)
-		}
+		batch = nextBatch(batch, closed, copying)
 		return false, nil
 	})
 }
