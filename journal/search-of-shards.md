@@ -36,6 +36,5 @@ Commands that were interrupted at random moments left no slot closed. Nothing wa
 ## What is left
 
 - That a SQL store cannot tell whose a row is does not make a limit, since the schema can. The PostgreSQL example now has a trigger that does. MariaDB and MySQL have none.
-- A replica that is paused before a part's first statement has no transaction for the database to end. The shard vetoes that part when an acceptor asks it, but a coordinator that is cut off does not ask.
-  To close that, every prepare would have to look for slots, which would cost every service without shards, and which an earlier release does not do.
+- A replica that was paused before a part's first statement could outlast the 8 s. [The database now shuts it out](replicas-from-before-the-split.md), and the wait is gone.
 - `Await` had to be given the shards' names. That has [since been closed](awaiting-shards.md).
