@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -143,14 +142,6 @@ func (w *work) hold(ctx context.Context, req keelwright.Request) error {
 // addSurvey has a vote look for locks for the session, unless another has done so for it. Others wait for the result
 // until that is found, or the caller ends the survey.
 func (w *work) addSurvey(ctx context.Context, p *preparation) (end func()) {
-	switch os.Getenv("KWX") {
-	case "none":
-		return func() {}
-	case "mem":
-		const used = `(SELECT used_bytes FROM pg_catalog.pg_get_backend_memory_contexts() WHERE name = 'TopMemoryContext' LIMIT 1)`
-		p.before = p.before.do(`SELECT ` + refuseIf(`CASE WHEN pg_catalog.pg_advisory_unlock_all()::text IS NOT NULL THEN had <> `+used+` END`, foundSessionLock) + ` FROM (SELECT ` + used + ` OFFSET 0) AS memory (had)`)
-		return func() {}
-	}
 	var report func([]string)
 	if w.joined {
 		report = w.store.surveyor.await(ctx, w.holder, w.lastUsed)
