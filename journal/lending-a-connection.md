@@ -145,3 +145,9 @@ These are three alternating runs with 16 callers, on eight cores of [a noisy mac
 - **No reading of the table of locks at a payload's vote.** Go's handler has none. But a lock for the session would then be neither refused nor released, so it was not done.
 - **Statements that wait for no turn.** We estimate 0.45 of Go's rate with that and the above. Each library would have to keep a statement from overtaking a rollback.
 - **One thread for an agent that is not busy.** `GOMAXPROCS=1` saved a sixth of the agent's CPU, which is 3% of the whole.
+
+### A profile of Python
+
+This is one run of `versus -log-size 0 -items 20000 -rate x16 -warmup 3s -duration 6s python-commit`, under `perf`, on four cores of a busy machine. Nothing was changed after it.
+A booking took 55 ms of CPU: 23 in the server, 16 in Python, 12 in the agents and 3 in the acceptors. The table of locks was 10% of all the samples, and the table of sessions 4%.
+The harness allows 3,000 connections, which makes both dearer than on most servers. The kernel was 22%, and the rest was flat. So no one cut would come near the target.

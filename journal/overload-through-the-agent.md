@@ -93,3 +93,40 @@ Its callers then tried four more times, which added a sixth to all calls.
 **Not built.** A limit on loans by how slowly the application answers would throttle one whose event loop is busy for its own reasons. A window on all of `run` would hold back work that never touches the busy service.
 
 **Still open.** Only about a seventh of the calls commit on those cores, and a quarter between faults. A refusal by a service is still dear: in 12 s one server made 116 commits, beside 373 vetoes and 346 lookups of keys.
+
+## Asking the kernel how long a request has waited
+
+Three scenarios still had late answers after that. To remove waits one by one could not end them: whenever a server takes requests more slowly than they come, its queue grows, and nothing bounded that.
+
+We had written that no library can see this queue. **That was wrong.** gunicorn and Flask's own server give the application each request's socket, and Linux's `TCP_INFO` says how long ago its last byte came.
+In a run of `libraries-agents` whose late answers took 3.0 and 3.3 s, requests at those moments had waited up to 3.0 and 3.5 s before the middleware saw them. So all of the time went there.
+
+1. **A request that has waited for over half a second begins no transaction, and joins none,** once two dozen have done so. It is refused without asking the agent. A route that uses no transaction is served as before, and so is a lookup.
+2. **One prompt request does not end that.** At first it did, and let two dozen more in. But a request whose first packets the kernel has dropped looks prompt. Now each prompt one cancels one late one.
+3. **The library tells the agent,** which then gives that process only two transactions' payloads at once. With the first change alone, Flask's server took only 50 to 70 requests a second after a pause, though it refused nearly all of them.
+   It took about 200 once another service's pause had stopped most payloads. So we put the difference down to their handlers, which pass no queue, and compete for the interpreter with the thread that accepts.
+
+These are single runs on a shared machine. The last two changes were not run apart, and the machine may have been quieter for the last rows, so their commits show no gain.
+
+| changes | `libraries-…`, and seed | cores | late answers of Python's | committed |
+| --- | --- | --: | --: | --: |
+| none | `one-python-process`, 2775967492 | 4 | 1 | 2,356 |
+| none | `agents`, 1817743743 | 4 | 0 | 3,626 |
+| none | the same | 3 | 2 | 924 |
+| the first | the same | 3 | 0, but see below | 979 |
+| the first | `one-python-process`, 2775967492 | 4 | 5 | 2,209 |
+| the first | `applications`, 2766971036 | 4 | 0 | 2,757 |
+| all (`d273a4fb`) | `one-python-process`, 2775967492 | 4 | 0 | 3,672 |
+| all | `one-python-process`, 1193889657 | 4 | 0 | 3,502 |
+| all | `agents`, 1817743743 | 4 | 0 | 3,194 |
+| all | `applications`, 2766971036 | 4 | 0 | 2,726 |
+
+**On three cores `agents` still failed,** and it was not run there with all three changes. One of Java's answers took 3.2 s, and the process under uvicorn, whose event loop was a second behind, committed nothing for two seconds.
+Only 4% of the calls commit on those cores.
+
+**The price.** A burst that keeps more than two dozen requests waiting for half a second now has some refused as *busy*, where they all used to commit late. One with a key is told *unknown*, since to look the key up would keep its thread.
+
+**Not covered.** An ASGI server gives no socket, and a Unix socket keeps no such time. Nor do the libraries for Node and Java shed load in this way.
+We decided against refusing every payload while a server is behind, since one whose threads are all waiting for something else can stay so with time to spare.
+
+**The slowest lock.** It takes 4.9 s in most of these runs, of the 5 allowed. It is very probably no part of ours. In one run, `pg_stat_activity` showed autovacuum with a transaction id for 4.9 s, while it tried to truncate `keelwright_fence`. The audit now leaves that out.

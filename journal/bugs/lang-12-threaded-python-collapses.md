@@ -1,8 +1,8 @@
 # lang-12. Threaded Python collapses under load when it has several cores
 
-**Partly open.** One threaded process under Flask's own server can still fall behind on several cores. No answer is wrong, and the agent frees its locks in time.
-The supported way is a production server. The audit's late answers under gunicorn came from [five waits that kept its threads](../overload-through-the-agent.md#where-the-last-late-answers-came-from), which are fixed.
-`libraries-one-python-process` had two late answers after the first of those fixes, and has not been run since.
+**Partly open.** The late answers are fixed. They came from [five waits that kept the server's threads](../overload-through-the-agent.md#where-the-last-late-answers-came-from), and from the server's own queue,
+[which the library now sees and empties](../overload-through-the-agent.md#asking-the-kernel-how-long-a-request-has-waited). The tests of that are `test_a_server_that_has_fallen_behind_refuses_new_work_until_it_has_caught_up` (Python)
+and `TestAProcessThatIsBehindGetsLittleWorkUntilItStopsSayingSo`. One threaded process can still commit less on several cores than on one. The rest of this file is the earlier history.
 
 **How it showed.** It is the audit's finding 23. At its share of 400 bookings a second, the Flask application commits everything on one core, and much less on several.
 
