@@ -146,7 +146,11 @@ func (p *Participant) tellTrouble(now protocol.Time) {
 		held[parts[i].Part], parts[i].Error = true, t.partErrors[parts[i].Part]
 	}
 	maps.DeleteFunc(t.partErrors, func(part protocol.Part, _ string) bool { return !held[part] })
-	parts = slices.DeleteFunc(parts, func(u protocol.Unapplied) bool { return u.Age < unappliedAfter })
+	young := unappliedAfter
+	if slices.ContainsFunc(p.host.machine.Audience, p.node.Swamped) {
+		young = drainTimeout // or every service would report every part, and take the CPU that those wait for
+	}
+	parts = slices.DeleteFunc(parts, func(u protocol.Unapplied) bool { return u.Age < young })
 
 	report := protocol.Telemetry{Unapplied: parts[:min(len(parts), protocol.MaxUnappliedTold)], UnappliedTotal: uint32(len(parts))}
 	if t.reviewError != nil {

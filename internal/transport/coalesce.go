@@ -16,6 +16,7 @@ import "time"
 type coalescer struct {
 	interval  time.Duration
 	announced bool
+	swamped   bool // see swamped.go
 
 	windowEnd time.Duration
 	samples   int
@@ -29,7 +30,7 @@ type coalescer struct {
 // in each window, however many sessions and packets it has, and the largest sample is left out.
 func (g *coalescer) observe(now time.Duration, from *Account, queueing time.Duration, shortOfCPU bool, accounts int) {
 	if now >= g.windowEnd {
-		g.endWindow(now)
+		g.endWindow(now, longestInterval(accounts))
 	}
 	if from == nil || from.sampledUntil == g.windowEnd {
 		return
@@ -41,13 +42,16 @@ func (g *coalescer) observe(now time.Duration, from *Account, queueing time.Dura
 	}
 }
 
-func (g *coalescer) endWindow(now time.Duration) {
+func (g *coalescer) endWindow(now, longest time.Duration) {
 	if now > g.windowEnd+keepalive { // whatever was busy then has gone
 		*g = coalescer{}
 	}
 	target := intervalPerQueueing * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
+	if g.swamped { // so that the longest interval does not take a queue of 20 ms at every hop
+		target *= 2
+	}
 	if target > g.interval {
-		g.interval = min(g.interval+(target-g.interval)/8, maxCoalescing)
+		g.interval = min(g.interval+(target-g.interval)/8, longest)
 	} else { // the queue comes back quickly, and takes long to clear
 		g.interval -= (g.interval - target) / 32
 	}
@@ -55,12 +59,16 @@ func (g *coalescer) endWindow(now time.Duration) {
 		g.interval = min(g.interval, target)
 	}
 	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
+	g.swamped = g.interval > swampedAbove || g.swamped && g.interval > swampedUntil
 	g.windowEnd, g.samples, g.excess, g.largest = now+coalescingWindow, 0, 0, 0
 }
 
 // noteQueueing takes the queue in a round trip to a thrifty peer.
 func (s *session) noteQueueing(now, queueing time.Duration) {
 	g, port := &s.e.coalescer, s.e.port
+	if now < s.began+2*keepalive && longestInterval(int(port.accounts.Load())) > maxCoalescing {
+		queueing = s.rtt.latest // a session that began in a storm of handshakes has yet to see a round trip with no queue
+	}
 	windowEnds := now >= g.windowEnd
 	if g.observe(now, s.account, queueing, s.peerFlags&flagShortOfCPU != 0, int(port.accounts.Load())); windowEnds {
 		own := &port.wanted[s.e.shard]
@@ -83,7 +91,7 @@ func (s *session) coalesceUntil() time.Duration {
 		if seg.form != formLazy {
 			return min(due, seg.queuedAt+interval)
 		}
-		due = min(due, seg.queuedAt+max(min(interval*lazyIntervals, maxLazyHold), interval))
+		due = min(due, seg.queuedAt+s.lazyHold(seg.routine, interval))
 	}
 	return due
 }
@@ -105,10 +113,13 @@ func (e *Endpoint) IsCoalescing(p Peer) bool {
 
 // HeldFor returns about the longest for which p may be holding a lazy message back on purpose.
 func (e *Endpoint) HeldFor(p Peer) time.Duration {
-	if e.IsCoalescing(p) {
-		return maxLazyHold
+	switch {
+	case !e.IsCoalescing(p):
+		return 0
+	case e.byPeer.Get(p).swamped():
+		return 3 * maxSwampedHold // one interval for the last prepare, and two for the outcome
 	}
-	return 0
+	return maxLazyHold
 }
 
 // SparesWakeUps reports whether even a client's messages on p's session are better sent lazily: machines are short
@@ -132,6 +143,9 @@ func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
 	}
 	if e.announcing = int64(now) < until.Load(); e.announcing {
 		flags |= flagCoalescing
+	}
+	if e.swamped = e.announcing && e.coalescer.swamped; e.swamped {
+		flags |= flagShortOfCPU
 	}
 	if e.listener != nil {
 		flags |= e.unread.level() * flagBehind

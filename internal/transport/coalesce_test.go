@@ -14,6 +14,7 @@ func TestMessagesAreCoalescedOnlyWhenThatCanHelp(t *testing.T) {
 	}{
 		"a saturated machine":                 {2, 400, 5 * ms / 4, 5 * ms},
 		"a machine that is far beyond that":   {5, 400, 50 * ms, maxCoalescing},
+		"and that has thousands of services":  {5, 3200, 50 * ms, maxSwampedHold},
 		"a jittery network, and CPU to spare": {0.5, 400, 5 * ms, 0},
 		"a busy machine that serves us well":  {2, 400, ms / 4, 0},
 		"too few peers for it to save much":   {2, 16, 5 * ms, 0},
@@ -30,8 +31,14 @@ func TestMessagesAreCoalescedOnlyWhenThatCanHelp(t *testing.T) {
 			if run(); (g.interval-c.want).Abs() > c.want/20 || g.announced != (c.want > 0) {
 				t.Errorf("the interval is %v, want %v; announced: %v", g.interval, c.want, g.announced)
 			}
+			if g.swamped != (c.want > maxCoalescing) {
+				t.Errorf("swamped: %v", g.swamped)
+			}
 			c.queueing = 0
-			if run(); g.interval != 0 || g.announced {
+			if g.swamped {
+				run() // the longest interval takes longer to wear off
+			}
+			if run(); g.interval != 0 || g.announced || g.swamped {
 				t.Errorf("the interval is still %v after the queue has gone; announced: %v", g.interval, g.announced)
 			}
 		})

@@ -73,13 +73,6 @@ func (l *listener) makeRoom(now time.Duration, host netip.Addr, r rank) bool {
 	return false
 }
 
-// inCrowd reports whether a late answer from this listener is more likely to be in a queue than lost. The handshake that
-// follows such a session repeats itself slowly: a listener can tell nobody to wait until it has read their repeats.
-// Listeners are few, and all the others wait for them, so they keep the usual pace.
-func (d *dial) inCrowd() bool {
-	return d.e.listener == nil && d.session.peerFlags&flagCoalescing != 0 && d.session.lossOut <= maxCrowdedLoss
-}
-
 func isFirstPiece(piece []byte) bool { return len(piece) > 0 && piece[0] == 0 }
 
 // putOff tells a dialer to come back just after the last one that was told so, but soon.

@@ -22,16 +22,17 @@ type dial struct {
 	addr       netip.AddrPort
 	serverName string
 
-	session   *session // nil unless connected
-	attempt   *exchange
-	keys      *Keys // the attempt's, until the listener confirms it
-	retryAt   time.Duration
-	failures  int     // since the last session
-	urgent    bool    // locks may be waiting for it: it has had a session, or was hurried
-	mayLinger bool    // it has had a session, and has not been hurried since; see linger.go
-	renewing  bool    // the session is to be replaced
-	crowded   bool    // the last session ended with the listener short of CPU, on a link that lost little; see crowd.go
-	refusal   refusal // that ended the last session, if any
+	session    *session // nil unless connected
+	attempt    *exchange
+	keys       *Keys // the attempt's, until the listener confirms it
+	retryAt    time.Duration
+	failures   int     // since the last session
+	urgent     bool    // locks may be waiting for it: it has had a session, or was hurried
+	mayLinger  bool    // it has had a session, and has not been hurried since; see linger.go
+	renewing   bool    // the session is to be replaced
+	crowded    bool    // the last session ended with the listener short of CPU, on a link that lost little; see crowd.go
+	hadSession bool    // or else only being told to wait can show that it is in a crowd
+	refusal    refusal // that ended the last session, if any
 	fallback
 }
 
@@ -109,6 +110,9 @@ func (d *dial) resendAt(leastGap time.Duration) time.Duration {
 	if d.served() && !d.answered() {
 		return (x.sentAt + slowKnockGap).Truncate(keepalive / 2) // to share a keepalive's wake-up
 	}
+	if x.sentAt < x.turnAt && !d.answered() && d.mayLinger && d.e.crowdedAndServed() {
+		return x.turnAt // it lingers, and any cookie before then would go unused
+	}
 	if d.crowded {
 		leastGap = max(leastGap, crowdedFlightGap)
 	}
@@ -135,7 +139,9 @@ func (d *dial) receive(now time.Duration, from netip.AddrPort, k kind, body, pac
 	case k == kindReset:
 		d.fail(now, errHandshakeReset)
 	case k == kindWait:
-		return x.wait(now, body)
+		told := x.wait(now, body)
+		d.crowded = d.crowded || told && !d.hadSession && !d.e.cfg.Listen
+		return told
 	case k != x.expects || len(body) < cookieSize:
 		return false
 	case k == kindCookie && d.takesCookie(now, from) && !d.lingers(now):
@@ -202,7 +208,8 @@ func (d *dial) fail(now time.Duration, err error) {
 func (d *dial) sessionEnded(now time.Duration) {
 	d.urgent, d.mayLinger, d.retryAt = true, true, now+minRedialGap
 	d.noteRefusal(now, d.session.refusal)
-	d.crowded, d.session = d.inCrowd(), nil
+	// The next handshake then repeats itself slowly: a listener can tell nobody to wait until it has read their repeats.
+	d.crowded, d.hadSession, d.session = d.session.inCrowd(), true, nil
 }
 
 func (d *dial) abandon() {

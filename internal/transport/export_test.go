@@ -18,6 +18,14 @@ func (e *Endpoint) Coalesce(interval, until time.Duration) {
 	e.coalescer = coalescer{interval: interval, announced: true, windowEnd: until}
 }
 
+// Swamp is Coalesce at the longest interval, for a listener whose peer p is a service.
+func (e *Endpoint) Swamp(p Peer, until time.Duration) {
+	e.Coalesce(maxSwampedHold, until)
+	e.coalescer.swamped = true
+	e.Charge(p, &Account{Party: new(Party)})
+	e.MakeThrifty(p)
+}
+
 // SayCrowded has the Endpoint tell its peers that its machine is short of CPU.
 func (e *Endpoint) SayCrowded() { e.shortOfCPU = true }
 

@@ -64,7 +64,7 @@ func (d *dial) knock(now time.Duration) {
 	if d.crowded {
 		alone = crowdedTCPAfter
 	}
-	if d.tcpLead > 0 || now >= max(x.began+alone, d.tcpKnockAt) {
+	if d.tcpLead > 0 || now >= max(x.began+alone, x.turnAt+alone, d.tcpKnockAt) {
 		d.tcpKnocked, d.tcpKnockAt = true, now+slowKnockGap
 		d.e.sendControl(tcpAddr(d.addr), kindKnock, x.id, x.cookie[:])
 	}

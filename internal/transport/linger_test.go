@@ -26,7 +26,7 @@ func TestOnlyADialerThatCanDoWithoutAListenerTakesItsTime(t *testing.T) {
 		for range 2000 {
 			e := new(Endpoint)
 			for range 3 {
-				e.dials = append(e.dials, &dial{e: e, session: new(session)})
+				e.dials = append(e.dials, &dial{e: e, session: &session{e: e}})
 			}
 			e.dials[1].session.peerFlags = flagCoalescing
 			e.dials[0].sessionEnded(0)

@@ -39,8 +39,8 @@ func (s *silence) copies() int {
 	return min(1+s.probes/2, maxProbeCopies)
 }
 
-func (s *silence) suspicious(now time.Duration, rtt *roundTrip) bool {
-	return s.probes >= quickProbes && now-s.since >= max(suspectAfter, 3*rtt.timeout())
+func (s *silence) suspicious(now time.Duration, rtt *roundTrip, enough int) bool {
+	return s.probes >= enough && now-s.since >= max(suspectAfter, 3*rtt.timeout())
 }
 
 func (s *silence) timedOut(now time.Duration) bool {
@@ -52,8 +52,8 @@ func (s *silence) timedOut(now time.Duration) bool {
 type suspicionDelay struct{ length, until time.Duration }
 
 // note takes a silence that the peer has just ended.
-func (p *suspicionDelay) note(now time.Duration, s *silence) {
-	if length := min(2*(now-s.since), maxSuspicionDelay); s.probes >= quickProbes && length >= p.at(now) {
+func (p *suspicionDelay) note(now time.Duration, s *silence, enough int) {
+	if length := min(2*(now-s.since), maxSuspicionDelay); s.probes >= enough && length >= p.at(now) {
 		p.length, p.until = length, now+suspicionMemory
 	}
 }

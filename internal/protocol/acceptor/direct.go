@@ -21,6 +21,7 @@ type votePath struct {
 	direct   bool
 	spare    bool          // a majority has time for the extra messages
 	crowded  bool          // the services have none
+	swamped  bool          // and so little that any of them may seem slow
 	promptAt protocol.Time // when a majority's links last had only short queues
 }
 
@@ -56,6 +57,7 @@ func (ps *peers) reviewVotePath() {
 	ps.path.spare = ps.isMajority(keepingUp)
 	if net, ok := ps.net.(coalescing); ok { // relaying shortens the interval, so it goes on until that is far shorter
 		ps.path.crowded = net.Coalescing() > ps.distance() || ps.path.crowded && net.Coalescing() > ps.distance()/8
+		ps.path.swamped = net.Coalescing() > swampedCoalescing
 	}
 	ps.path.direct = !ps.isMajority(near) && ps.path.spare && !ps.path.crowded && ps.now-ps.path.promptAt < standingQueue
 }
@@ -63,7 +65,7 @@ func (ps *peers) reviewVotePath() {
 // chooseVotePath has every acceptor gather a transaction's votes, if that is the quicker way, or if a service is
 // so slow that the others would have no time to collect them again.
 func (co *collector) chooseVotePath(c *coordination, submitter *session) {
-	slow := co.peers.path.spare && slices.ContainsFunc(c.parts, func(p part) bool { return p.service.latency >= lateVote })
+	slow := co.peers.path.spare && !co.peers.path.swamped && slices.ContainsFunc(c.parts, func(p part) bool { return p.service.latency >= lateVote })
 	if c.direct = (co.peers.path.direct || slow) && co.keepsUp(submitter.peer); c.direct {
 		m := protocol.Gather{ID: c.id, Services: c.Services(), Client: submitter.clientName(), Results: c.stepped != nil}
 		co.peers.broadcast(m, ^co.peers.reachableMembers())
