@@ -13,9 +13,14 @@ func (d *dial) lingers(now time.Duration) bool {
 		return false
 	}
 	if x.turnAt == 0 {
-		if x.turnAt = now + time.Duration(uint64(x.id)%uint64(maxLinger)); d.e.Yields {
-			x.turnAt = now + yieldingLinger
+		wait := time.Duration(uint64(x.id) % uint64(maxLinger))
+		if d.e.Yields {
+			wait = yieldingLinger
 		}
+		if d.e.anySwamped() {
+			wait *= swampedLingers
+		}
+		x.turnAt = now + wait
 	}
 	return now < x.turnAt
 }

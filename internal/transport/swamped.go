@@ -87,9 +87,11 @@ func (e *Endpoint) Swamped(p Peer) bool {
 	return s != nil && s.swamped()
 }
 
+func (e *Endpoint) anySwamped() bool { return slices.ContainsFunc(e.timers, (*session).swamped) }
+
 // coarse puts off a timer of a swamped dialer's owner, so that it wakes once for all that are due at about that time.
 func (e *Endpoint) coarse(now, due time.Duration) time.Duration {
-	if due <= now || due == Never || e.cfg.Listen || !slices.ContainsFunc(e.timers, (*session).swamped) {
+	if due <= now || due == Never || e.cfg.Listen || !e.anySwamped() {
 		return due
 	}
 	return (due + swampedTick - 1).Truncate(swampedTick)

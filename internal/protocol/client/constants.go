@@ -21,6 +21,9 @@ const (
 	sameWait = 500 * time.Millisecond
 )
 
+// swampedPause is the least time between two tries at an acceptor that is swamped, where each refusal takes CPU from the rest.
+const swampedPause = 400 * time.Millisecond
+
 // The window (window.go).
 const (
 	// MaxSubmissions is the most that a client holds, in its window and in line.

@@ -60,11 +60,11 @@ func (rt *Router) avoidCongestion(s protocol.SeriesID, choice protocol.AcceptorI
 // postponesAsking reports whether congestion explains why a route has had no answer, or would delay
 // the answer of the next acceptor.
 func (rt *Router) postponesAsking(r *Route, next protocol.AcceptorID) bool {
-	return rt.Now < r.AskedAt+MaxAskInterval && (rt.congested(r.At) || rt.congested(next) || rt.swamped(r.At))
+	return rt.Now < r.AskedAt+MaxAskInterval && (rt.congested(r.At) || rt.congested(next) || rt.Swamped(r.At))
 }
 
-// swamped is congestion that need not show in a link, since most messages there wait for no acknowledgement.
-func (rt *Router) swamped(id protocol.AcceptorID) bool {
+// Swamped reports congestion that need not show in a link, since most messages there wait for no acknowledgement.
+func (rt *Router) Swamped(id protocol.AcceptorID) bool {
 	return id != Nobody && rt.coalesced != nil && rt.coalesced.Swamped(rt.ContactOf(id).peer)
 }
 
