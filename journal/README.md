@@ -113,6 +113,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [runs-at-35083f81](runs-at-35083f81.md): Every run behind the current results and the table of stores, and the collapse of `fleet`.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
 - [several-cores](several-cores.md): An acceptor uses several cores.
+- [swamped](swamped.md): Where a large fleet is short of CPU, its timers slow down, since they were most of the work.
 - [thousands-of-processes](thousands-of-processes.md): Dialers are told when to come back, and the work for each process is spread over its second.
 - [an-acceptors-cost](an-acceptors-cost.md): One thread polls and syncs at a light load, and the state machine touches less memory.
 - [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.

@@ -3,7 +3,7 @@
 **Problem.** The number of processes broke a cluster long before its rate did. The target is 12,000 service processes and 4,000 clients, with 4,000 names. At `28b0bb78`, with 4,000 endpoints on real
 sockets, a sweep stopped each acceptor for 57 ms in every second, and a restarted acceptor needed 14 s and 8 s of CPU to regain its sessions.
 
-**In virtual time, 16,000 endpoints now keep P4 after a blackout, and a restart fails no booking. The stall is 2.2 ms, against a bound of 2. `scenarios/fleet.toml` is missed on one machine, where it breaks P4 even at 4,000 a second.**
+**In virtual time, 16,000 endpoints now keep P4 after a blackout, and a restart fails no booking. The stall is 2.2 ms, against a bound of 2. `scenarios/fleet.toml` was missed on one machine, where it broke P4 even at 4,000 a second.** [A later entry](swamped.md) has the cause, and what is left of that.
 
 ## The harness
 
