@@ -55,6 +55,23 @@ Unless it says otherwise, these are single runs on the busy machine, where the s
 We also looked for a cheaper way to find an advisory lock for the session, and built none of these. A scan of the text would be a guess. The session's memory shrinks when one is released, but to read that needs a privilege.
 The catalog's cache shows whether a session has ever looked up those functions, but to ask loads them.
 
+## A vote without the table of locks
+
+We later built the reading of memory (`6c5bc8f0`), beside a vote with no check at all, which shows the most that any design could gain. Neither is kept.
+Each ran twice in turn, on five cores of a busy machine, with `-rate x16/120/x16`. The machine drifted, so the yardstick is the services' CPU, which none of them changes.
+
+| a joined vote | the server's CPU over the services', 16 callers | CPU saved, % | p99 at 120 a second, ms |
+| --- | --- | --: | --- |
+| reads the table of locks | 1.40, 1.30, 1.37, 1.32 | | 103, 61 |
+| compares `TopMemoryContext` before and after it releases the session's locks | 1.17, 1.15, 1.21, 1.19 | 6 to 7 | 39, 52 |
+| checks nothing | 1.01, 0.98, 0.96, 0.96 | 14 | 25, 31 |
+
+So the aim, which needs about twice the rate, is not in this check. The reading of memory needs a privilege, so the table of locks would have to stay beside it, and it rests on where the server allocates a lock's owners.
+We did not test that it finds every lock. It would probably lose on a server with fewer than the harness's 3,000 connections, whose table is smaller.
+
+We had guessed that some statement was being planned for each part. `pg_stat_statements` showed that none is, in `joined` or `commit`. With four callers, 55% of the votes read the locks, for 2 ms each.
+The services' profile was flat: system calls 21%, Go's scheduler 16%, allocation 9%, and the ticket's check 7%. In a full reservation batch, the take, the key's lock, the row's two inserts and the log had nearly all of the statements' time.
+
 ## Reservations
 
 A batch cost about 1.3 ms before its first part, much of it in starting queries that asked the catalog the same things. The answers for an ordinary table are now constants in the session's plans, which the server drops when the table changes.
