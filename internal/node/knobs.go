@@ -1,0 +1,5 @@
+package node
+
+import "github.com/keelwright/keelwright/internal/knob"
+
+var trace = knob.Trace

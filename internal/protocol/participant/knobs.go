@@ -1,0 +1,5 @@
+package participant
+
+import "github.com/keelwright/keelwright/internal/knob"
+
+var syncGap = knob.Int("GAP", 0) * 1000
