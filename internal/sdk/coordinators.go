@@ -202,7 +202,7 @@ func pick(candidates []Candidate) Candidate {
 // coalescing, all clients choose the first that is fit for it, unless another is much nearer
 // and is coping. Once they have left that one it copes, so they stay away for as long as their choice coalesces.
 func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
-	if !alwaysSole && !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
+	if !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
 		return nil
 	}
 	i := slices.IndexFunc(candidates, func(x Candidate) bool {
@@ -245,11 +245,6 @@ func pickRelay(candidates []Candidate, own protocol.AcceptorID, service string) 
 		return own
 	}
 	best, highest, name := sole.id(), uint64(0), uint64(crc32.ChecksumIEEE([]byte(service)))
-	if oneRelay == 2 {
-		return best
-	} else if oneRelay == 3 {
-		name = 0
-	}
 	for _, x := range candidates {
 		score := rand.NewPCG(name, uint64(x.id())).Uint64()
 		if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer && score >= highest {

@@ -167,7 +167,7 @@ func (p *Port) meanInterval(now time.Duration) time.Duration {
 // stretch is how much less often a busy listener polls. While it coalesces, machines are short of CPU, and each of its turns
 // wakes clients and other acceptors as well as a thread of its own.
 func (e *Endpoint) stretch(now time.Duration) time.Duration {
-	if !noStretch && e.cfg.Listen && int64(now) < e.port.coalescingUntil.Load() {
+	if e.cfg.Listen && int64(now) < e.port.coalescingUntil.Load() {
 		return pollInterval
 	}
 	return 0
