@@ -92,6 +92,14 @@ func (c *Client) Choose(ctx context.Context, retries uint8, avoid protocol.Group
 	return pick(m.candidates), nil
 }
 
+// ChooseRelay returns the acceptor that is to pass on a try's steps, unless [pickRelay] finds a better one for a service.
+func (c *Client) ChooseRelay() (relay protocol.AcceptorID) {
+	if candidates := c.coordinators.Load().candidates; len(candidates) > 0 {
+		relay = pick(candidates).id()
+	}
+	return relay
+}
+
 // HasOtherGroup reports whether a group other than the given one takes new transactions.
 func (c *Client) HasOtherGroup(group protocol.GroupID) bool {
 	return slices.ContainsFunc(c.coordinators.Load().candidates, func(x Candidate) bool { return x.group() != group })
@@ -197,7 +205,9 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 	if !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
 		return nil
 	}
-	i := slices.IndexFunc(candidates, func(x Candidate) bool { return x.group() == g && x.isFit(candidates) })
+	i := slices.IndexFunc(candidates, func(x Candidate) bool {
+		return x.group() == g && x.sinceCommit.Load() < stalledAfter && !slices.ContainsFunc(candidates, x.lagsBehind)
+	})
 	if i < 0 {
 		return nil
 	}
@@ -211,11 +221,6 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 		}
 	}
 	return sole
-}
-
-// isFit reports whether an acceptor is committing, and not much more slowly than the others.
-func (x Candidate) isFit(candidates []Candidate) bool {
-	return x.sinceCommit.Load() < stalledAfter && !slices.ContainsFunc(candidates, x.lagsBehind)
 }
 
 // lagsBehind reports whether even the quickest commits at an acceptor are slower than at another of its group, by

@@ -156,7 +156,6 @@ func (e *Endpoint) stateFlags(now time.Duration) (flags uint8) {
 // A cpuMonitor tells whether this machine is short of CPU.
 type cpuMonitor struct {
 	demand func() float64 // runnable threads for each CPU, at this instant; nil if that is unknown
-	begun  bool
 	mean   float64
 	due    time.Duration
 }

@@ -27,7 +27,7 @@ func (h *hastening) hold(interval time.Duration) time.Duration {
 	switch n := h.waiting; {
 	case n == 0:
 		return interval
-	case n*(n+1)/2*h.gap > interval*(interval-hastenedHeldFrom)/hastenedBreakEven:
+	case n*(n+1)/2*h.gap > interval*interval/hastenedBreakEven:
 		return 0
 	}
 	return interval / hastenedShare
