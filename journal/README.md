@@ -120,6 +120,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [splitting-the-coordinator](splitting-the-coordinator.md): The coordinator is seven parts, each with one job.
 - [speed-of-steps](speed-of-steps.md): Where a step's time goes.
 - [steps-in-a-crowd](steps-in-a-crowd.md): Shards relay steps, and a step is held only if another is expected.
+- [gathering-steps](gathering-steps.md): More trials with steps, of which none was kept.
 
 ## Files on disk
 
