@@ -27,7 +27,9 @@ func (c *Client) askAllShards(ctx context.Context, r Result, questions []sdk.Que
 			continue
 		}
 		got.Silent, got.NoResult = slices.DeleteFunc(got.Silent, is), slices.DeleteFunc(got.NoResult, is)
-		delete(r.Values, service)
+		if len(r.Values[service]) == 0 { // any other is from the service's only payload, whatever has become of the rest
+			delete(r.Values, service)
+		}
 		all := sdk.Answers{Silent: []string{service}, Err: err}
 		if err == nil {
 			all = c.askShards(ctx, r, service, names)

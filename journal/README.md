@@ -54,6 +54,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [search-of-shards](search-of-shards.md): A search of that design, and what passed beside its rules.
 - [A replica from before the split](replicas-from-before-the-split.md): The database refuses its prepares.
 - [The size of a move](the-size-of-a-move.md): Why a busy store moved one slot at a time.
+- [search-of-four-fixes](search-of-four-fixes.md): What the last fixes for shards and counters broke.
 - [seeded-shards](seeded-shards.md): An update before a store knows that it is a shard.
 - [awaiting-shards](awaiting-shards.md): How `Await` learns which shards took part.
 - [steps](steps.md): Services do the work first, and an ordinary transaction then prepares it.

@@ -22,7 +22,7 @@ The `ALTER TABLE` waits for each open transaction that has a fence row. So after
 It runs at the first move, and at a repair. At the start the acceptors may yet refuse the split, and the service must then go on as it was.
 It runs beside the order, since in PostgreSQL the order's own work may have a fence row.
 
-The price is a privilege, or one statement for the tables' owner to run, and that other work queues behind each try for up to a second. The store cannot be served without shards again.
+The price is a privilege, or one statement for the tables' owner to run, and that other work queues behind each try for up to six seconds ([one was too short](search-of-four-fixes.md)). The store cannot be served without shards again.
 
 ## What went wrong
 

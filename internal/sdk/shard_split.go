@@ -19,6 +19,7 @@ import (
 type unfencedParts struct {
 	mu       sync.Mutex
 	shutting chan error // has the result of an attempt that no order has yet reported
+	gaveUpAt time.Time  // when an attempt last reported a conflict
 	shut     bool
 	listed   bool
 	left     []protocol.Part
@@ -45,13 +46,18 @@ func (u *unfencedParts) shutOut(p *Participant) error {
 // shutOutWait is how long an order waits for an attempt. That may be waiting for the order's own work, so it must outlive that.
 const shutOutWait = 50 * time.Millisecond
 
+// shutOutRest lets the service work between attempts that wait in vain, as they do throughout a dump.
+const shutOutRest = 15 * time.Second
+
 var errShuttingOut = errors.New("it is shutting out any replica from before the split")
 
 func (u *unfencedParts) shutOutLocked(p *Participant) error {
 	if u.shut || p.sharding.initial.Shard > 0 { // only the first has been a service without shards
 		return nil
 	}
-	if u.shutting == nil {
+	if time.Since(u.gaveUpAt) < shutOutRest {
+		return errShuttingOut
+	} else if u.shutting == nil {
 		result := make(chan error, 1)
 		u.shutting = result
 		go func() { result <- p.guard(func() error { return p.sharding.store.ShutOutReplicas(p.ctx) }) }()
@@ -59,6 +65,9 @@ func (u *unfencedParts) shutOutLocked(p *Participant) error {
 	select {
 	case err := <-u.shutting:
 		u.shutting, u.shut, u.listed = nil, err == nil, false
+		if errors.Is(err, ErrConflict) {
+			u.gaveUpAt = time.Now()
+		}
 		return err
 	case <-time.After(shutOutWait):
 		return errShuttingOut

@@ -77,6 +77,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [part-61](part-61-an-update-outlived-an-abort.md) | The embedded store's `Update` committed at once inside a transaction | fixed |
 | [part-200](part-200-an-acknowledged-event-could-be-lost.md) | An acknowledged event could be lost | fixed |
 | [part-201](part-201-kafkapub-ignored-its-deadline.md) | The Kafka publisher ignored its deadline | fixed |
+| [part-300](part-300-a-part-from-before-a-split.md) | `Await` may not confirm a part from before its service was split | open |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
@@ -286,6 +287,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [sql-460](sql-460-steps-queue-for-a-connection.md) | Steps that queue for one row can be aborted as busy | fixed |
 | [sql-450](sql-450-a-pools-unnamed-setting-is-lost.md) | In Go, a pooled connection's setting is lost if no text names it | fixed |
 | [sql-470](sql-470-an-abort-after-a-change-in-place.md) | An abort undoes a claim or a take that the application has replaced in the same table | fixed |
+| [sql-600](sql-600-a-new-unit-looks-like-a-widening.md) | A counter's new unit looks like a widening if its row is sold out | open |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

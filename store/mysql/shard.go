@@ -81,19 +81,19 @@ func (s *Store) ShutOutReplicas(ctx context.Context) error {
 	if number(err) == tableDenied {
 		return keelwright.Decline("no slot can move until a user with the privilege has run: %s", shutOut)
 	} else if isConflict(err) {
-		return fmt.Errorf("%w: a transaction has kept keelwright_fence for over a second", keelwright.ErrConflict)
+		return sqlwork.ErrFenceKept
 	}
 	return err
 }
 
-// alter waits only a second for its locks, since new work waits behind it.
+// alter limits its wait for locks, since new work waits behind it.
 func (s *Store) alter(ctx context.Context, statement string) error {
 	conn, err := s.outcomes.Conn(ctx)
 	if err != nil {
 		return err
 	}
 	defer retire(conn)
-	if err := exec(ctx, conn, `SET lock_wait_timeout = 1, innodb_lock_wait_timeout = 1`); err != nil {
+	if err := exec(ctx, conn, fmt.Sprintf(`SET lock_wait_timeout = %d, innodb_lock_wait_timeout = %[1]d`, sqlwork.ShutOutSeconds)); err != nil {
 		return err
 	}
 	return exec(ctx, conn, statement)

@@ -64,13 +64,13 @@ func (s *Store) ShutOutReplicas(ctx context.Context) error {
 	if err := s.durably(ctx, &look); err != nil || done {
 		return err
 	}
-	alter.Queue(`SELECT set_config('lock_timeout', '1s', true)`) // new work waits behind it
+	alter.Queue(fmt.Sprintf(`SELECT set_config('lock_timeout', '%ds', true)`, sqlwork.ShutOutSeconds)) // new work waits behind it
 	alter.Queue(shutOut)
 	err := s.durably(ctx, &alter)
 	if sqlState(err) == noPrivilege {
 		return keelwright.Decline("no slot can move until the owner of its tables has run: %s", shutOut)
 	} else if isConflict(err) {
-		return fmt.Errorf("%w: a transaction has kept keelwright_fence for over a second", keelwright.ErrConflict)
+		return sqlwork.ErrFenceKept
 	}
 	return err
 }

@@ -28,6 +28,13 @@ func slotKey(slot shard.Slot) []byte {
 // it holds a part, and leaves the column vetoed to its default. A shard gives a value instead, and makes that default an expression that fails.
 const ShutOut = "a shard needs KEELWRIGHT_SHARDED"
 
+// ShutOutSeconds is how long that change waits for its lock. It outlasts a transaction whose vote is itself waiting behind the
+// change, as in MariaDB with a standby, until that is aborted. Under load there is always one, so a shorter wait fails every time.
+const ShutOutSeconds = 6
+
+// ErrFenceKept means that the wait was in vain.
+var ErrFenceKept = fmt.Errorf("%w: a transaction or a dump has kept keelwright_fence for over %d seconds", keelwright.ErrConflict, ShutOutSeconds)
+
 // pageRows bounds the rows or claims that one transaction copies.
 const pageRows = 500
 

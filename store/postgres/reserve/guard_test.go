@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -348,4 +349,16 @@ func TestACountersOldNotesArePruned(t *testing.T) {
 	h.wantNumber(`SELECT count(*) FROM `+history, 3)
 	h.ok(h.store.Forget(t.Context(), sqltest.Above))
 	sqltest.Eventually(t, "only the recent note is left", func() bool { return h.Number(`SELECT count(*) FROM `+history) == 1 })
+}
+
+func TestAnAbortAddsNothingToASoldOutRowWhoseUnitHasChanged(t *testing.T) {
+	knownbug.Fails(t, "sql-600")
+	h := emptyHarbor(t)
+	h.Do(`CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`, `INSERT INTO vessels VALUES ('aurora', 3)`)
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Take(slots, 3, "aurora") }, slots)
+	h.ok(h.send(1, ""))
+	h.Do(widen + ` USING free * 100`)
+	if err, free := h.abort(1), h.Number(freeOnAurora); err == nil && free != 300 {
+		t.Errorf("the abort succeeded, and left %d where there should be 300", free)
+	}
 }

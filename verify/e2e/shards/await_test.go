@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -103,4 +104,38 @@ func TestAShardRefusesAnIDThatHidesAnotherShardsPart(t *testing.T) {
 	b.wantError(submit(false), "upgrade the client")
 	check(submit(true))
 	b.audit(deposits...)
+}
+
+// awaitAfterASplit commits at two shards of one service and at a yard, which then becomes a first shard, and is awaited.
+func awaitAfterASplit(t *testing.T) (keelwright.Result, error) {
+	b := newBank(t, newEmbedded).split(2)
+	check(b.mover().Spread(b.ctx(), 2))
+	yard := newEmbedded(t).open()
+	stop := b.cluster.Serve(yard, "yard")
+	c := b.cluster.Dial(b.cluster.ClientProfile("desk", service, "yard"))
+	var id keelwright.ID
+	for key := 0; !protocol.IDFromBytes(id).SpansShards(); key++ {
+		id = must(patiently(func() (keelwright.Result, error) {
+			ops := []keelwright.Op{op("c/deposit"), {Service: "yard", Payload: []byte("bay/7")}}
+			return c.Exec(b.ctx(), ops, keelwright.Key(service, fmt.Sprint(key)), keelwright.ReadYourWrites())
+		})).ID
+	}
+	stop()
+	split := must(keelwright.Start(b.ctx(), b.cluster.ServiceProfile("yard"), yard, keelwright.WithShards(1)))
+	defer split.Close()
+	b.cluster.Await("yard")
+	return c.Await(b.ctx(), id, "yard")
+}
+
+func TestAResultFromBeforeASplitCanBeFetched(t *testing.T) {
+	if r, err := awaitAfterASplit(t); string(r.Values["yard"]) != "bay/7" {
+		t.Errorf("Await gave %q and the error %v", r.Values, err)
+	}
+}
+
+func TestAPartFromBeforeASplitIsConfirmed(t *testing.T) {
+	knownbug.Fails(t, "part-300")
+	if _, err := awaitAfterASplit(t); err != nil {
+		t.Error(err)
+	}
 }

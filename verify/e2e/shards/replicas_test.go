@@ -2,8 +2,11 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
@@ -73,5 +76,53 @@ func (b *bank) moveOnce() {
 	}
 	if err := m.Spread(ctx, 2); !moved {
 		b.Fatal(err)
+	}
+}
+
+// With a standby, a vote in MariaDB and MySQL waits behind the change until it is aborted, and under load there always is one.
+func TestShuttingOutReplicasOutwaitsATransaction(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			branch := onServer(kind)(t).(sqlBranch)
+			store, slow := branch.open().(shard.Store), must(branch.db.Begin())
+			must(slow.Exec(`INSERT INTO keelwright_fence (part) VALUES ('a part')`))
+			ended := make(chan error, 1)
+			time.AfterFunc(2*time.Second, func() { ended <- slow.Rollback() })
+			if err := errors.Join(store.ShutOutReplicas(t.Context()), <-ended); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// A dumped store never gets the lock with which to shut replicas out.
+type dumped struct {
+	keelwright.WorkStore
+	shard.Store
+	attempts *atomic.Int32
+}
+
+func (d dumped) ShutOutReplicas(context.Context) error {
+	d.attempts.Add(1)
+	return keelwright.ErrConflict
+}
+
+// The service's work waits behind each attempt.
+func TestAFirstMoveRestsAfterItHasWaitedInVain(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	check(b.served[0].Close())
+	var attempts atomic.Int32
+	b.start(0, dumped{b.stores[0].(keelwright.WorkStore), b.stores[0].(shard.Store), &attempts}, keelwright.WithShards(1))
+	ctx, stop := context.WithCancel(b.ctx())
+	m, ended := b.mover(), make(chan error)
+	go func() { ended <- m.Spread(ctx, 2) }()
+	b.eventually("it has tried", func() bool { return attempts.Load() > 0 })
+	time.Sleep(time.Second)
+	stop()
+	b.wantError(<-ended, "run the command again")
+	if n := attempts.Load(); n != 1 {
+		t.Errorf("it made %d attempts in a row", n)
 	}
 }
