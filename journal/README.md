@@ -104,6 +104,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [run-to-completion](run-to-completion.md): One thread takes a prepare from the packet to the vote.
 - [a-cold-service](a-cold-service.md): What a quiet service pays for each batch, and what made that cheaper.
 - [a-shorter-path](a-shorter-path.md): Fewer allocations, maps and pages for each part, and why that does not halve its cost.
+- [the-slowest-bookings](the-slowest-bookings.md): Which bookings make the p99, and what shortens their wait.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
