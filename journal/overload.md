@@ -111,6 +111,7 @@ Each limit bounds the work that is in flight at one place. It moves up and down 
 | a service, at each client | steps that are sent and not answered | the wait for a step | 512 |
 | a coordinator | transactions that are admitted and not decided | the wait for a majority of the acceptors | 1,024 |
 | a service, at each coordinator | requests for a vote | the wait for a vote of *prepared* | 512 |
+| [the services of one credential](saturated-hosts.md), at each coordinator | the same | the same | 1,024 |
 
 An answer is *late* if it took more than 250 ms plus one and a half times what it takes with no queue. Otherwise it is *prompt*.
 

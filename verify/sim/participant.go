@@ -17,9 +17,10 @@ type participant struct {
 	hosting
 	store   *store
 	machine *coreparticipant.Participant
-	word    uint64 // the generation that this life was given
-	spoke   bool   // for its services, in this life
-	hung    []hold // prepares that end only when they are interrupted
+	word    uint64        // the generation that this life was given
+	spoke   bool          // for its services, in this life
+	hung    []hold        // prepares that end only when they are interrupted
+	freeAt  time.Duration // when it will have done its jobs; see plan.jobTime
 }
 
 func (w *world) addParticipant(s *store) {
@@ -71,6 +72,10 @@ func (p *participant) losePower() {
 // the effect may land although the process has died meanwhile.
 func (p *participant) job(delay time.Duration, effect, report func()) {
 	w, life, power := p.w, p.life, p.store.power
+	if w.jobTime > 0 {
+		p.freeAt = max(p.freeAt, w.now) + w.jobTime
+		delay += p.freeAt - w.now
+	}
 	w.after(delay+w.between(10*us, 2*ms), func() {
 		if p.store.power != power || p.life != life && w.chance(0.5) {
 			return

@@ -26,6 +26,8 @@ type plan struct {
 	storeCount, clientCount       int
 	replicas                      bool          // some stores have two participants
 	secondServices                float64       // share of stores that have two services
+	moreServices                  int           // in every store
+	jobTime                       time.Duration // if not 0, a participant does one job at a time, and each takes so long
 	transactionGap                time.Duration // the mean
 	keys                          int           // locks in each service
 	sharedLocks                   float64       // share of parts that take the one shared lock instead

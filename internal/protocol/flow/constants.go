@@ -69,6 +69,9 @@ const (
 	// The limits at rest, which are the largest bursts that are let in while answers have been prompt.
 	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
 
+	// RestingPerHost is the same for all the services of one credential. One that is stuck leaves half of it to the others.
+	RestingPerHost = 2 * RestingPerService
+
 	// maxLimit caps every limit, well within MaxCoordinations.
 	maxLimit = 1 << 14
 

@@ -28,11 +28,16 @@ func (p *Pool) Add(part *int, n int) {
 // Fits reports whether an account's part may grow by n: if the total would stay within the limit, or
 // the part within an equal share of it.
 func (p *Pool) Fits(part, n, limit int) bool {
+	return p.Total+n <= limit || part+n <= p.Share(part, limit)
+}
+
+// Share is an equal share of a limit, for an account that has the given part.
+func (p *Pool) Share(part, limit int) int {
 	holders := p.holders
 	if part == 0 {
 		holders++
 	}
-	return p.Total+n <= limit || part+n <= limit/holders
+	return limit / holders
 }
 
 // A Rate allows a burst of units at once, and after that one in each interval.

@@ -240,7 +240,9 @@ func TestAnEpochFullOfLongAbortsStillFitsInTheLog(t *testing.T) {
 				rogue.say(protocol.Vote{ID: p.ID, Service: "rogue", Vetoed: true, Cause: protocol.Declined, Reason: reason})
 			}
 		}
-		g.service(i, "silent", services[3:]...)
+		for _, silent := range services[3:] { // apart, or the limit that they share would keep the epoch from filling
+			g.service(i, silent, silent)
+		}
 		clients = append(clients, g.client(i, "flooder"))
 	}
 	var last protocol.Submit
