@@ -287,7 +287,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [sql-460](sql-460-steps-queue-for-a-connection.md) | Steps that queue for one row can be aborted as busy | fixed |
 | [sql-450](sql-450-a-pools-unnamed-setting-is-lost.md) | In Go, a pooled connection's setting is lost if no text names it | fixed |
 | [sql-470](sql-470-an-abort-after-a-change-in-place.md) | An abort undoes a claim or a take that the application has replaced in the same table | fixed |
-| [sql-600](sql-600-a-new-unit-looks-like-a-widening.md) | A counter's new unit looks like a widening if its row is sold out | open |
+| [sql-600](sql-600-a-new-unit-looks-like-a-widening.md) | A counter's new unit looks like a widening if its row is sold out | fixed |
 | [join-1](join-1-cut-http-reply.md) | An HTTP reply that was cut in its body counted as received | fixed |
 | [join-2](join-2-undelivered-grpc-reply.md) | A gRPC call whose reply could not be delivered still committed | fixed |
 | [join-3](join-3-passed-on-trailer.md) | A gRPC handler that passed on a trailer and panicked committed half of a transaction | fixed |

@@ -18,7 +18,7 @@ No trigger runs for a `DROP`, an `ALTER` that rewrites a column, or a write to a
 | Refuse every `DELETE` | It would stop programs that free what was claimed long ago. |
 | A foreign key to the held row | It costs a row for each use, `TRUNCATE CASCADE` passes it, and the earlier release would not write it. |
 
-**Cost.** Each row that the application deletes is compared with all the held parts. That took 27 µs with none, and 460 µs with 200. A harmless change from `int` to `bigint` looks like any other rewrite, so [the store notes the counts](../widening-a-counter.md).
+**Cost.** Each row that the application deletes is compared with all the held parts. That took 27 µs with none, and 460 µs with 200. A harmless change from `int` to `bigint` looks like any other rewrite, so a part that is held across it and aborts waits for an operator.
 
 **During an upgrade.** The guard at first let the batches of `28b0bb78` through, since nothing told their abort's `DELETE` from another. So their `Custom` statements and triggers could replace a held row.
 It now has no such exception. That alone would keep an old replica from aborting a claim, from `Migrate` until a new replica ran. So `Migrate` and `Open` add one statement to the old routines, by which a step says whose it is.

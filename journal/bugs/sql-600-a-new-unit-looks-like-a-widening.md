@@ -1,6 +1,6 @@
 # sql-600. A counter's new unit looks like a widening if its row is sold out
 
-**Open.** `TestAnAbortAddsNothingToASoldOutRowWhoseUnitHasChanged` (`store/postgres/reserve`) shows it.
+**Fixed,** by the first option below. `TestAnAbortAddsNothingToASoldOutRowWhoseUnitHasChanged` (`store/postgres/reserve`) showed it.
 
 **How it showed.** A row had 3, and a part took them. Then `ALTER free TYPE bigint USING free * 100` ran outside a pause. The abort succeeded and left 3, where there should be 300.
 

@@ -49,7 +49,6 @@ type effect struct {
 	wholeKeys [][]value // the locks that are on every column of a key
 	Needs     []*guard  // the guards of its parents
 	Pin       *guard    // the guard that keeps the rows of a take or a claim in place
-	History   *guard    // a counter's guard, whose table has the counts that the store has lately seen
 	undoneBy  []string  // the columns that their abort relies on
 
 	Custom    *Custom
@@ -95,11 +94,6 @@ func (e *effect) OriginIn(oid string) string {
 			|| ' ' || string_agg(a.xmin::text, ',' ORDER BY a.attname)
 		FROM pg_attribute a WHERE a.attrelid = %[2]s AND a.attname = ANY (%[3]s::name[])), pg_relation_filenode(%[2]s),
 		(SELECT string_agg(g.oid || ':' || g.xmin::text, ',' ORDER BY g.tgname) %[4]s))`, originOf(oid), oid, literals(e.undoneBy), e.pinsIn(oid))
-}
-
-// CounterAt is the place of a counter's own version among those in its origin, from 1.
-func (e *effect) CounterAt() int {
-	return 1 + slices.Index(slices.Sorted(slices.Values(e.undoneBy)), e.undoneBy[0])
 }
 
 // pinsIn is a FROM and a WHERE for the two triggers of the effect's Pin on a table or a partition, each as g.

@@ -39,8 +39,7 @@ const guardMark = hashMark
 func guardEffects(schema, searchPath string, effects []*effect) (all []*guard, _ error) {
 	for _, e := range effects {
 		if e.Kind == "take" {
-			e.History = &guard{Effect: e, IsCounter: true}
-			all = append(all, e.History)
+			all = append(all, &guard{Effect: e, IsCounter: true})
 		}
 		if e.Kind == "take" || e.Kind == "claim" {
 			e.Pin = &guard{Effect: e, IsPin: true}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -277,17 +276,12 @@ func TestAnAbortDeletesNoRowFromAnotherTable(t *testing.T) {
 	}
 }
 
-const widen = `ALTER TABLE vessels ALTER free TYPE bigint`
-
 func TestAnAbortAddsNothingToAColumnThatWasRewritten(t *testing.T) {
 	for change, harmless := range map[string]bool{
 		`ALTER TABLE vessels ALTER free TYPE int USING 10`:       false,
 		`ALTER TABLE vessels DROP free, ADD free int DEFAULT 10`: false,
 		`ALTER TABLE vessels ALTER free SET DEFAULT 1`:           true,
-		widen: true,
-		`ALTER TABLE vessels ALTER free TYPE numeric`: true,
-		widen + ` USING 10`:                           false,
-		`VACUUM FULL vessels`:                         true,
+		`VACUUM FULL vessels`:                                    true,
 	} {
 		t.Run(change, func(t *testing.T) {
 			h := emptyHarbor(t)
@@ -304,60 +298,12 @@ func TestAnAbortAddsNothingToAColumnThatWasRewritten(t *testing.T) {
 	}
 }
 
-func TestACounterCanBeWidenedWhilePartsAreHeld(t *testing.T) {
-	const table = `CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`
-	for name, create := range map[string]string{"a table": table, "a partition": table + ` PARTITION BY LIST (name); CREATE TABLE rest PARTITION OF vessels DEFAULT`} {
-		t.Run(name, func(t *testing.T) {
-			h := emptyHarbor(t)
-			h.Do(create, `INSERT INTO vessels VALUES ('aurora', 10), ('borealis', 10)`)
-			take := func(hold *reserve.Hold, vessel string) { hold.Take(slots, 2, vessel) }
-			h.serve(take, slots)
-			h.ok(h.send(1, "aurora"), h.send(2, "aurora"), h.send(3, "aurora"), h.send(4, "aurora"), h.send(5, "borealis"), h.commit(3), h.abort(4))
-			h.Do(widen, `VACUUM FULL vessels`)
-			for _, change := range []string{`DELETE FROM vessels WHERE name = 'aurora'`, `TRUNCATE vessels`} {
-				_, err := h.Exec(adjusting + change)
-				h.want(err, errFailed, pinned)
-			}
-			h.ok(h.abort(1))
-			h.Do(adjusting + `UPDATE vessels SET free = free + 100 WHERE name = 'aurora'`)
-			h.serve(take, slots) // another replica
-			h.ok(h.together(func() error { return h.abort(2) }, func() error { return h.abort(5) })...)
-			h.wantNumber(freeOnAurora, 108)
-			h.wantNumber(`SELECT sum(free) FROM vessels`, 118)
-		})
-	}
-}
-
-// Both rows have the same count, so only the key's version shows that they have changed places.
-func TestAWideningHidesNoRewriteOfTheKey(t *testing.T) {
-	h := emptyHarbor(t)
-	h.Do(quayTable, `INSERT INTO quays VALUES (1, 10), (2, 7)`)
-	h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 3, id) }, quayRoom)
-	h.ok(h.send(1, "1"))
-	h.Do(`ALTER TABLE quays ALTER n TYPE bigint, ALTER id TYPE int USING 3 - id`)
-	h.want(h.abort(1), errFailed, "has been replaced")
-	h.wantNumber(`SELECT sum(n) FROM quays`, 14)
-}
-
-func TestACountersOldNotesArePruned(t *testing.T) {
-	h := newHarbor(t)
-	var history string
-	h.ok(h.QueryRow(`SELECT table_name FROM information_schema.columns WHERE table_schema = current_schema() AND column_name = 'counts'`).Scan(&history))
-	h.ok(h.prepare(1, aurora(1)), h.abort(1))
-	h.Do(`INSERT INTO keelwright_log VALUES (100000, 1, 100000, true, '{}', '{}', '{}')`) // as if another replica had been busy
-	h.ok(h.prepare(2, aurora(1)), h.commit(2))
-	h.wantNumber(`SELECT count(*) FROM `+history, 3)
-	h.ok(h.store.Forget(t.Context(), sqltest.Above))
-	sqltest.Eventually(t, "only the recent note is left", func() bool { return h.Number(`SELECT count(*) FROM `+history) == 1 })
-}
-
 func TestAnAbortAddsNothingToASoldOutRowWhoseUnitHasChanged(t *testing.T) {
-	knownbug.Fails(t, "sql-600")
 	h := emptyHarbor(t)
 	h.Do(`CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`, `INSERT INTO vessels VALUES ('aurora', 3)`)
 	h.serve(func(hold *reserve.Hold, _ string) { hold.Take(slots, 3, "aurora") }, slots)
 	h.ok(h.send(1, ""))
-	h.Do(widen + ` USING free * 100`)
+	h.Do(`ALTER TABLE vessels ALTER free TYPE bigint USING free * 100`)
 	if err, free := h.abort(1), h.Number(freeOnAurora); err == nil && free != 300 {
 		t.Errorf("the abort succeeded, and left %d where there should be 300", free)
 	}

@@ -33,13 +33,6 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation THEN -- a guard that is out
 END ${{.Name}}$;
 
 {{template "triggers" .}}
-{{.NextStep}}
-{{/* The counter's history, which "widened" in effects.sql explains. */ -}}
-IF {{template "has no table" .}} THEN
-	CREATE TABLE {{.Schema}}.{{.Name}} (batch bigint, n bigint GENERATED ALWAYS AS IDENTITY, counts jsonb NOT NULL, PRIMARY KEY (batch, n))
-	WITH (vacuum_truncate = false, toast_tuple_target = 7000);
-	ALTER TABLE {{.Schema}}.{{.Name}} ALTER counts SET STORAGE EXTERNAL;
-END IF;
 
 {{- else if .IsPin}}
 {{/*
@@ -69,7 +62,7 @@ BEGIN
 	ELSIF TG_OP = 'TRUNCATE' AND current_setting('transaction_isolation') <> 'read committed' THEN
 		RAISE object_in_use USING MESSAGE = 'Keelwright may hold rows of ' || {{literal .Label}} || ' that this snapshot does not show: run TRUNCATE at READ COMMITTED';
 	ELSIF EXISTS (SELECT FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w,
-			(SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}{{if eq .Kind "take"}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
+			(SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
 		WHERE {{literal .Table}}::regclass IS NOT NULL AND encode(uses.part, 'hex') IS DISTINCT FROM current_setting('keelwright.part', true)
 		{{- if eq .Kind "take"}}
 		AND NOT EXISTS (SELECT FROM keelwright_locks l
@@ -165,7 +158,7 @@ END;
 A row here refers to the parent in place of the held one. It goes with its part's lock, whichever release finishes the part.
 The foreign key is made again if it has been dropped, or if another table or column has taken its parent's name. It leaves the earlier rows unchecked.
 */}}
-IF {{template "has no table" .}} THEN
+IF NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = {{literal .Schema}}::regnamespace AND relname = '{{.Name}}') THEN
 	CREATE TABLE {{.Schema}}.{{.Name}} (lock bigint NOT NULL REFERENCES {{.Schema}}.keelwright_locks ON DELETE CASCADE
 		{{- range $i, $v := .From}}, k{{$i}} {{.Type}}{{.Collate}}{{end}}) WITH (vacuum_truncate = false);
 	CREATE INDEX ON {{.Schema}}.{{.Name}} (lock);
@@ -215,7 +208,6 @@ WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(
 {{- end}}
 EXECUTE FUNCTION {{.Schema}}.{{.Name}}()
 {{- end}}
-{{- define "has no table"}}NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = {{literal .Schema}}::regnamespace AND relname = '{{.Name}}'){{end}}
 {{- define "maker"}}(SELECT proowner FROM pg_proc WHERE pronamespace = {{literal .Schema}}::regnamespace AND proname = '{{.Name}}'){{end}}
 {{- define "referring"}}{{range $i, $v := .From}}{{if $i}}, {{end}}k{{$i}}{{end}}{{end}}
 {{- define "foreign key"}}SELECT FROM pg_constraint WHERE connamespace = {{literal .Schema}}::regnamespace AND conname = '{{.Name}}'{{end}}

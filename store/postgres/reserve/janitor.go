@@ -19,10 +19,6 @@ const (
 	// replica has seen would make it read the whole log again.
 	keepBatches = 4096
 
-	// A counter's history is kept for this many batches, which is about a minute at the top rate. The horizon soon passes a part
-	// that stays held, whose abort needs the history if the counter has been widened meanwhile.
-	keepHistory = 16_384
-
 	// The tables are vacuumed after this many ops, or this many pruned rows. Autovacuum comes at most once a minute.
 	vacuumAfterOps  = 40_000
 	vacuumAfterRows = 4000
@@ -39,14 +35,13 @@ const (
 // A janitor prunes and vacuums the store's tables, on a connection of its own so that no batch waits for it.
 // No answer depends on its work, so after an error it only logs, and tries again when there is more to do.
 type janitor struct {
-	config    *pgx.ConnConfig
-	schema    string
-	guards    string   // their tables, each after a comma
-	histories []string // those of the counters' guards
-	stop      context.CancelFunc
-	stopped   chan struct{}
-	wake      chan struct{}
-	writes    atomic.Int64 // ops since the last vacuum
+	config  *pgx.ConnConfig
+	schema  string
+	guards  string // their tables, each after a comma
+	stop    context.CancelFunc
+	stopped chan struct{}
+	wake    chan struct{}
+	writes  atomic.Int64 // ops since the last vacuum
 
 	conn   *pgx.Conn
 	pruned int64 // rows since the last vacuum
@@ -56,11 +51,8 @@ func startJanitor(config *pgx.ConnConfig, p *program) *janitor {
 	ctx, stop := context.WithCancel(context.Background())
 	j := &janitor{config: config, schema: p.schema, stop: stop, stopped: make(chan struct{}), wake: make(chan struct{}, 1)}
 	for _, g := range p.guards {
-		if g.Parent != "" || g.IsCounter {
+		if g.Parent != "" {
 			j.guards += ", " + g.Schema + "." + g.Name
-		}
-		if g.IsCounter {
-			j.histories = append(j.histories, g.Name)
 		}
 	}
 	go j.run(ctx)
@@ -108,11 +100,6 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 	}
 	if err := j.prune(ctx, "keelwright_reserved", "true", ""); err != nil {
 		return err
-	}
-	for _, history := range j.histories {
-		if err := j.prune(ctx, history, fmt.Sprint("batch < horizon_now - ", keepHistory), ""); err != nil {
-			return err
-		}
 	}
 	forgotten := fmt.Sprintf(`(epochs <> '{}' OR batch < horizon_now - %d) AND NOT EXISTS (SELECT FROM unnest(epochs) AS e
 		WHERE NOT EXISTS (SELECT FROM %s.keelwright_floor f WHERE f.series = substr(e, 1, 8) AND e < f.below))`, keepBatches, j.schema)
