@@ -130,3 +130,11 @@ Only 4% of the calls commit on those cores.
 We decided against refusing every payload while a server is behind, since one whose threads are all waiting for something else can stay so with time to spare.
 
 **The slowest lock.** It takes 4.9 s in most of these runs, of the 5 allowed. It is very probably no part of ours. In one run, `pg_stat_activity` showed autovacuum with a transaction id for 4.9 s, while it tried to truncate `keelwright_fence`. The audit now leaves that out.
+
+## A request is refused only once
+
+At first a late request stayed marked for as long as it ran. But its error says to try again, so a route that did so was refused every time, and kept its thread:
+under gunicorn, 30 tries out of 30 were refused, though the queue had emptied. Now only its first try is refused, and the same route commits at its second.
+
+With the same server, a joined call that was shed aborted the whole transaction, although its caller ignored the error. An idle keep-alive connection and a slow sender were not refused.
+Time in a middleware in front of ours cannot be told from time in the queue, so the library's page says to put slow middleware behind it.

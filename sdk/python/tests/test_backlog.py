@@ -25,6 +25,11 @@ class Backlog(Case):
             self.kw.run(lambda tx: self.vessel.write(tx, name), key=key, read_your_writes=True)
             return "committed"
 
+        def retry() -> str:
+            with self.assertRaises(keelwright.RefusedError):
+                book("refused")
+            return book("retried")
+
         def app(environ: Any, start_response: Any) -> list[bytes]:
             try:
                 answer = routes[environ["PATH_INFO"][1:]]()
@@ -51,6 +56,7 @@ class Backlog(Case):
             "excess": lambda: book("excess"),
             "keyed": lambda: book("earlier", key),
             "lookup": lambda: self.kw.lookup(earlier or ""),
+            "retry": retry,
             "prompt": lambda: book("prompt"),
         }
         self.enterContext(mock.patch("werkzeug.serving.WSGIRequestHandler.log"))
@@ -67,4 +73,5 @@ class Backlog(Case):
             self.assertEqual(answer(send("prompt")), "committed")
         with mock.patch.object(_backlog, "LONG_WAIT", -1):  # one prompt request does not let another crowd in
             self.assertEqual(answer(send("excess")), "RefusedError busy")
-        self.assertEqual(notes(), ["burst", "earlier", "prompt"])
+            self.assertEqual(answer(send("retry")), "committed")  # or a request that does as the error says would never end
+        self.assertEqual(notes(), ["burst", "earlier", "prompt", "retried"])

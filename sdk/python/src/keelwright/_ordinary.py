@@ -40,10 +40,14 @@ def outside() -> Iterator[None]:
         yield
 
 
-def in_excess_request() -> bool:
-    """Returns whether the calling code serves a request that should begin no transaction."""
+def shed_once() -> bool:
+    """Returns whether to refuse the calling request's transaction. That happens only once, since the error says to try again,
+    and a request that did so in vain would keep its thread for ever."""
     request = _ordinary.get()
-    return request is not None and request.excess and not request.ended
+    if request is None or request.ended or not request.excess:
+        return False
+    request.excess = False
+    return True
 
 
 def refuse_unless_ordinary(what: str, remedy: str, handler: Ordinary | None = None) -> None:
