@@ -30,6 +30,6 @@ One group ran only once, and the host took a quarter of one acceptor's time in t
 **Four groups lose a quarter of their rate in overload, where one keeps it.** The clients' machines were then about 70% busy, as were the acceptors', and the services' 35%. We did not find which was the limit.
 
 **The first run with four broke P4.** From about 300,000 a second, one service process fell over two seconds behind, and its machine's CPU nearly doubled. 183 transactions took up to 6.9 s to settle, and the 100 that the report lists were all at that process.
-No outcome changed. The run with profiling did not show it.
+No outcome changed. The run with profiling did not show it. One process with an eighth of a core does the same, and [that is fixed](saturated-hosts.md), but these machines were not run again.
 
 That fits our guess about eight groups, since one slow process is in a seventh of all bookings, but does not prove it. The second run lost as much of its rate with no such process. Eight groups were not run again.

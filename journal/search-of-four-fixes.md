@@ -7,7 +7,7 @@ We read the fixes for [replicas from before a split](replicas-from-before-the-sp
 | With a standby and twelve callers, the first move took 26 s in MariaDB, and had not ended after 25 s in MySQL. Each try stalled the service for a second. A vote there reads the fence from another connection, behind the `ALTER` that waits for its part. | A try waits 6 s, by when such parts are aborted. The move then took 4.5 and 6.7 s, and the caller that we timed waited 3 s at most. These are single runs on a busy machine. |
 | A try that timed out was repeated after 250 ms, so a long dump would stall the service throughout. | The shard rests for 15 s. |
 | `Await` withheld the result of some transactions from before a split. | It gives the result. [The error remains](bugs/part-300-a-part-from-before-a-split.md). |
-| An abort gives back the old unit to a sold-out row. | [Open](bugs/sql-600-a-new-unit-looks-like-a-widening.md). |
+| An abort gives back the old unit to a sold-out row. | The fix was [taken back](bugs/sql-600-a-new-unit-looks-like-a-widening.md). |
 
 To hold back new work in the process before the `ALTER` would save those aborts. We did not build it, since other replicas would still send theirs.
 

@@ -3,7 +3,7 @@
 **Problem.** `harborline` has a median of 11 ms and a p99 of 21, against a target of 15. We expected the slowest bookings to have met a lost packet, or a busy service's collector.
 **Mostly they have queued at the coordinator's one state machine.** Three changes to it look promising, but none has been kept yet.
 
-One booking in 16 was traced at every hop, on top of `b309a1ef`, on otherwise idle 32-core virtual machines. The scaffolding and the trials are on the branch `service-trial`, at `55b60d14`.
+One booking in 16 was traced at every hop, on top of `b309a1ef`, on otherwise idle 32-core virtual machines. The scaffolding and the trials are at `55b60d14`.
 
 ## Where the time goes
 
