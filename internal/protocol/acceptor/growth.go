@@ -144,7 +144,7 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 	case protocol.Marks:
 		a.binder.onPassedMarks(m)
 	case protocol.Hello:
-		a.groups.outsiders[i].modern = m.Modern
+		a.binder.noteRelease(a.groups.outsiders[i], m)
 	case protocol.Entrust:
 		if a.stage < protocol.Retiring { // as for findings
 			a.binder.onEntrust(a.groups.outsiders[i], m)
