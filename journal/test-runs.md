@@ -222,4 +222,4 @@ The oracle excused it only if a member of the majority had heard the veto from t
 They were 1,500 from 62,000,000 within each of 20 ranges. One failed, and changed no outcome.
 
 **23062000478.** An emptied store was accepted by an operator's word while two acceptors of five were away. When they returned, it was turned away again for a commit from before the word.
-We first guessed that only the absent members knew of that series, and then that the mark had no room for it. Both were wrong: the others had named it, among 42.
+We first guessed that only the absent members knew of that series, and then that the mark had no room for it. Both were wrong: the others had named it, among 42. It has since been [traced](marks-of-a-returning-acceptor.md).

@@ -74,14 +74,16 @@ func (w *world) undisputedSince(t *transaction, members []*acceptor) (since time
 	for b, x := range w.closing(t.ID.Epoch).ballots {
 		proposals = append(proposals, proposal{b, listed(x.value, t), x.disks, x.at})
 	}
-	shown := t.shown
-	shown[protocol.Aborted] |= t.vetoed.disks // an abort in ballot 0 passes on a veto that its proposer heard
 	for _, p := range proposals {
 		opposite := protocol.Committed
 		if p.value == protocol.Committed {
 			opposite = protocol.Aborted
 		}
-		if p.disks&set == 0 || shown[opposite]&set == 0 {
+		shown := t.shown[opposite]
+		if p.ballot.IsZero() && p.value == protocol.Committed {
+			shown |= t.vetoed.disks // an abort in the same ballot passes on a veto that its proposer heard
+		}
+		if p.disks&set == 0 || shown&set == 0 {
 			continue
 		}
 		// A value no longer matters once a sound disk among them has one from a higher ballot.

@@ -40,9 +40,8 @@ func TestTheOldMarksOfAnAcceptorThatReturnsDoNotDisplaceTheLatest(t *testing.T) 
 	if _, kept := b.binder.mark("s0", protocol.MarkSeries(1)); !kept {
 		t.Error("the latest mark was dropped")
 	}
-	b.postAll(1, 1, 1)
-	b.postAll(1, 1, 2)
-	if n := len(b.binder.boards["s0"]); n != 5 {
-		t.Errorf("once a process has raised its mark the board has %d, want its own and four more", n)
+	b.postAll(1, 2, 1)
+	if n := len(b.binder.boards["s0"]); n != 6 {
+		t.Errorf("once a new process serves the board has %d marks, want the two that are connected and four more", n)
 	}
 }
