@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-[The last whole run](#the-whole-audit-at-fa0fb13f) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The latest run](#the-audit-at-b633fa1b-and-2497dd81) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -890,6 +890,43 @@ The seven `libraries-…` ran just before, on six shared cores, and four passed.
 Each violation shown was threaded Python's, as in [lang-12](bugs/lang-12-threaded-python-collapses.md). Only `libraries-chaos` ran again, and passed. No `crowd…` ran, nor did most scenarios of even groups and joined calls, or check-10's two.
 
 If a move is unfinished when a run ends, its copy shows as doubled rows. In the one such record that was read, they were exactly the eight slots of that move.
+
+### The audit at b633fa1b and 2497dd81
+
+Of 262 scenarios, 260 ran. There was no time for `crowd-sockets-slow`, `crowd-steps`. The first 84 ran at b633fa1b. A fix to the acceptors' marks then landed, so the rest ran at 2497dd81, with six of the first that restore stores. Those six passed both times.
+**239 of the 266 runs passed, with 5,850,179 transactions and 4,551,090 commits in all. No answer was wrong, and nobody learned two outcomes.** No rule, limit, load or seed was changed.
+
+The run was partly spoiled. To save time, the 32 cores were divided into four sets of eight, and a fifth queue was then added across them all. The load reached 400, and all the starved runs below but `restored-past-retention` came after that.
+Starvation is inferred from the machine's figures in each report. `groups`, `sql-chaos`, `joined-halfway` and `sql-upgrade` passed one diagnostic repeat with their seeds, which is not counted. The others were not repeated.
+
+| failed, with seeds | violations | why |
+| --- | --- | --- |
+| `long-absence` (3792796453), `long-absence-5` (317279452), `sql-long-absence` (2141433803), `agent-long-absence` (2848117986), `minority-and-service` (230740329), `agent-unsent` (4247235095) | `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md). Locks waited for up to about 42 s while another service was out, beside a bare majority that had not restarted. |
+| `three-to-six` (3598637627) | 1 `no-needless-wait` | [core-91](bugs/core-91-an-old-abort-waits-for-a-service.md). A lookup of an abort from before the replacement waited 7.4 s for its first service. It began during `retire`, and the machine had been away for only 9 s. |
+| `mariadb-shards-kills` (3473046056) | 1 `keeps-running` | `shard add` took 192 s, where 120 are allowed. The larger moves of b31d338e were not enough. No other rule failed. |
+| `resumed-4` (1967853178) | 28 `answered`, 4 `locks-freed` | The rule is stricter than the guarantees. With one acceptor of four down and another resumed, transactions waited 7.9 s for the first. Their epoch was first seen 37 ms after the resumption, but its series, from which the guarantees date them, had opened 9 s before. It falls short of P4 as the requirements word it. |
+| `pause-operator` (795635192) | 1 `no-needless-wait` | A wrong rule. A second `Submit` of an aborted transaction waited out a pause, as it may. The first one's prepare reached a service 3 ms into that call, and the rule took it for the second's. |
+| `groups` (3897666401) | 14,261 `answered`, 60 `locks-freed`, 25 `exactly-once`, 10 `no-such-service`, 1 `keeps-running` | A wrong script. It killed a member of the successor before `retire` had looked, so `retire` refused. It then switched the old group off for good all the same. The 30 parts that were still held were all that group's, so their commits could not be applied. |
+| `sql-chaos` (1016665701), `joined-halfway` (2729046754), `sql-unplugged` (205190884), `far-groups-5` (959958880) | 71 `locks-freed`, and other rules about time | Starved. Locks took up to 10.8 s with a majority. In the first three a database server's threads together queued for 10 to 15 s a second, and in the last a timer was up to 259 ms late. That one also met check-10. |
+| `sql-upgrade` (4271467087), `sql-schema` (1865755570), `mysql-hung` (103291071), `mysql-unsafe-servers` (3664946628) | `result-in-time` in the first two, `stalls-cost-time` in the others | Starved. A database server queued for 12 to 16 s a second. |
+| `hung` (1325372127), `far-hung` (4106725435), `agent-groups` (2708963912), `every-disk-old` (3008447007), `every-disk-old-and-late` (2762093979), `restored-past-retention` (3348317894) | `stalls-cost-time` | Starved, so calls were refused as busy. Timers were 60 to 215 ms late, and a process queued for 1.7 to 3.6 s a second. |
+| `libraries-chaos` (2759078787) | 8 `answered`, 1 `exercised` | Starved. Java queued for 9.9 s a second, and only 84 bookings committed. |
+| `tcp-chaos` (1641709423) | 1 `no-needless-wait` | An answer took 5.17 s while a timer was 95 ms late. It was probably starved, but was not traced. |
+
+12,073 locks lasted over five seconds.
+
+| locks | cause | promise |
+| --: | --- | --- |
+| 4,819 | Too many disks were lost to make a majority. | kept |
+| 3,088 | There was no majority. | kept |
+| 1,718 | Its own service was out. | kept |
+| 511 | Another service and an acceptor were out. | kept |
+| 303 | Another service was out after a majority had restarted. | kept |
+| 1,418 | check-10. | a known issue |
+| 111 | A restored store had contradicted its vote: core-14. | a listed wait |
+| 30 | The script of `groups` had switched their group off. | kept |
+| 4 | The resumed acceptor of `resumed-4`. | a listed wait |
+| 71 | The starved runs above. | **breaks P4** |
 
 ## Changes to the checkers
 
