@@ -223,3 +223,13 @@ They were 1,500 from 62,000,000 within each of 20 ranges. One failed, and change
 
 **23062000478.** An emptied store was accepted by an operator's word while two acceptors of five were away. When they returned, it was turned away again for a commit from before the word.
 We first guessed that only the absent members knew of that series, and then that the mark had no room for it. Both were wrong: the others had named it, among 42. It has since been [traced](marks-of-a-returning-acceptor.md).
+
+## 60,100 fresh seeds at b633fa1b
+
+Three quarters were ordinary, from 71,000,000, and the rest were from 71,000,000 within each of 20 other ranges. We meant to run 100,000, and stopped to leave the machine to the audit. Three of these failed, and none changed an outcome.
+
+- **23071000690.** A restored store lacked two commits of a group that had no majority. The other group admitted it 0.2 s after its start, just as one member of the first was listing them.
+  The seed passes at 2497dd81 only because its draws have changed. To have every newcomer wait up to two seconds for every group, as the first on a word does, takes one condition out of `Participant.advance`.
+  That passed 450 seeds of rival stores and the simulator's tests. But `TestNoKeyIsFreeUntilEveryGroupHasShownItsCommits` demands that a service works at once while a group is away, and nobody else had checked the change, so it was left out. It is the thing to try next.
+- **71027067.** A forged claim took the name of a service that shares its store, as in [core-124](bugs/core-124-a-stolen-name-stops-its-neighbours.md).
+- **71025461.** A lock outlasted five seconds after two disks of three had been emptied, several times each. That is more than F, but the oracle does not excuse it, and it was not traced.
