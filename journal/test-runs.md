@@ -224,7 +224,7 @@ They were 1,500 from 62,000,000 within each of 20 ranges. One failed, and change
 **23062000478.** An emptied store was accepted by an operator's word while two acceptors of five were away. When they returned, it was turned away again for a commit from before the word.
 We first guessed that only the absent members knew of that series, and then that the mark had no room for it. Both were wrong: the others had named it, among 42. It has since been [traced](marks-of-a-returning-acceptor.md).
 
-## 60,100 fresh seeds at b633fa1b
+## 62,500 fresh seeds at b633fa1b
 
 Three quarters were ordinary, from 71,000,000, and the rest were from 71,000,000 within each of 20 other ranges. We meant to run 100,000, and stopped to leave the machine to the audit. Three of these failed, and none changed an outcome.
 
