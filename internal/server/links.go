@@ -1,5 +1,7 @@
 package server
 
+import "github.com/keelwright/keelwright/internal/hop"
+
 import (
 	"cmp"
 	"context"
@@ -40,6 +42,7 @@ func (s *server) openLinks(ctx context.Context, first *node.Node, cfg transport.
 	if err != nil {
 		return nil, err
 	}
+	hop.Start(1)
 	pipe.net.port = port
 	if unsplit != nil && runtime.GOOS == "linux" {
 		s.Logger.Warn("this kernel cannot spread a port's packets over several threads, so the acceptor's top rate is lower", "err", unsplit)

@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/keelwright/keelwright/internal/hop"
+
 import "time"
 
 // A machine that runs hundreds of participants can spend all its CPU on waking them. Queues then
@@ -45,7 +47,7 @@ func (g *coalescer) endWindow(now time.Duration) {
 	if now > g.windowEnd+keepalive { // whatever was busy then has gone
 		*g = coalescer{}
 	}
-	target := intervalPerQueueing * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
+	target := hop.Or[time.Duration](hop.Gain, 1, intervalPerQueueing) * (g.excess - g.largest) / time.Duration(max(g.samples-1, 1))
 	if target > g.interval {
 		g.interval = min(g.interval+(target-g.interval)/8, maxCoalescing)
 	} else { // the queue comes back quickly, and takes long to clear
@@ -54,6 +56,7 @@ func (g *coalescer) endWindow(now time.Duration) {
 	if g.interval < announceUntil {
 		g.interval = min(g.interval, target)
 	}
+	g.interval = hop.Or(hop.Fix, time.Microsecond, g.interval)
 	g.announced = g.interval > announceAbove || g.announced && g.interval > announceUntil
 	g.windowEnd, g.samples, g.excess, g.largest = now+coalescingWindow, 0, 0, 0
 }
@@ -74,7 +77,7 @@ func (s *session) noteQueueing(now, queueing time.Duration) {
 // coalesceUntil is when the urgent messages that have yet to be sent may leave.
 func (s *session) coalesceUntil() time.Duration {
 	o, interval := &s.out[laneUrgent], s.e.coalescer.interval
-	if !s.thrifty || s.over != nil || o.lost > 0 || s.probesOwed > 0 || o.backlog >= maxCoalescedBytes {
+	if !s.thrifty || s.over != nil || o.lost > 0 || s.probesOwed > 0 || o.backlog >= hop.Or(hop.Cap, 1, maxCoalescedBytes) {
 		return 0
 	}
 	interval = s.hastened.hold(interval)

@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/keelwright/keelwright/internal/hop"
+
 import (
 	"context"
 	"crypto/x509"
@@ -168,7 +170,7 @@ func (p *Port) meanInterval(now time.Duration) time.Duration {
 // wakes clients and other acceptors as well as a thread of its own.
 func (e *Endpoint) stretch(now time.Duration) time.Duration {
 	if e.cfg.Listen && int64(now) < e.port.coalescingUntil.Load() {
-		return pollInterval
+		return hop.Or(hop.Stretch, time.Microsecond, pollInterval)
 	}
 	return 0
 }

@@ -1,5 +1,7 @@
 package child
 
+import "github.com/keelwright/keelwright/internal/hop"
+
 import (
 	"context"
 	"errors"
@@ -50,6 +52,7 @@ type booker struct {
 type job struct {
 	context.Context
 	load.Booking
+	due     time.Duration
 	record  history.Booking
 	key     uint64   // 0 if it has none
 	results []uint64 // of the latest try's steps
@@ -65,6 +68,7 @@ func (j *job) Value(key any) any {
 }
 
 func (c *child) book(ctx context.Context) (err error) {
+	hop.Start(2)
 	b := &booker{child: c, sharded: c.setup.Scenario.ShardedServices(), handed: make(chan *job)}
 	for s := range c.setup.Scenario.Cluster.Services {
 		b.names = append(b.names, scenario.ServiceName(s))
@@ -75,6 +79,7 @@ func (c *child) book(ctx context.Context) (err error) {
 			if b.sharded > 0 {
 				j.record = j.record.At(servicesOf(ops))
 			}
+			hop.Note(id[12:], hop.Due, "", uint32((b.now()-j.due)/1000))
 			c.recorder.Submit(j.record, id)
 			for i, result := range j.results {
 				c.recorder.Step(history.Saw, id, j.Services[i], result)
@@ -156,7 +161,7 @@ func (b *booker) arrive(due time.Duration, booking load.Booking) {
 		return
 	}
 	b.busy.Add(1)
-	j := &job{Booking: booking, record: record, key: key}
+	j := &job{due: due, Booking: booking, record: record, key: key}
 	select {
 	case b.handed <- j:
 	default:
@@ -195,6 +200,7 @@ func (b *booker) commit(j *job) {
 // told records an answer, and asks again about an unknown one or one in the sample.
 func (b *booker) told(_ context.Context, id keelwright.ID, err error) {
 	outcome := outcomeOf(err)
+	hop.Note(id[12:], hop.Told, "", 0)
 	b.recorder.Told(id, outcome)
 	if outcome == history.Unknown {
 		go b.lookup(id)

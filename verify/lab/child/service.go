@@ -1,5 +1,7 @@
 package child
 
+import "github.com/keelwright/keelwright/internal/hop"
+
 import (
 	"context"
 	"errors"
@@ -52,6 +54,7 @@ func lockOf(part keelwright.Part) lock {
 }
 
 func (c *child) serve(ctx context.Context) (err error) {
+	hop.Start(0)
 	s := &stock{child: c, locked: make(map[lock]struct{})}
 	if c.setup.Scenario.Cluster.SQL() {
 		s.connect(ctx)
