@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 //go:linkname Now runtime.nanotime
@@ -111,7 +113,19 @@ func Or[T ~int | ~int64](knob int, unit, usual T) T {
 
 func On(knob int) bool { return Knobs[knob] != 0 }
 
+var sched atomic.Int32
+
 func Apply() {
+	if v := int32(Knobs[A]); Role == 1 && sched.Load() != v && sched.Swap(v) != v {
+		go func() {
+			tasks, _ := os.ReadDir("/proc/self/task")
+			for _, t := range tasks {
+				var tid int
+				fmt.Sscan(t.Name(), &tid)
+				unix.SchedSetAttr(tid, &unix.SchedAttr{Runtime: uint64(max(v, 0)) * 1000, Nice: min(v, 0)}, 0)
+			}
+		}()
+	}
 	if v := int32(Knobs[GCS+Role]); gc.Load() != v && gc.Swap(v) != v {
 		go debug.SetGCPercent(Or(GCS+Role, 1, 100))
 	}

@@ -58,6 +58,7 @@ func (s *server) openLinks(ctx context.Context, first *node.Node, cfg transport.
 		n.Attach(shard)
 		shard.telemetry, n.OnRejected = s.telemetry, s.telemetry.reject
 		n.Endpoint.Flushed = func(now time.Duration, p transport.Peer) { shard.measure(now, protocol.Peer(p)) }
+		shard.waitedFor = func(d time.Duration) { n.Endpoint.Late = d }
 		port.Join(i, n.Endpoint)
 		all[i] = runningLink{node: n, shard: shard}
 	}

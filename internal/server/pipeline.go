@@ -1,5 +1,7 @@
 package server
 
+import "github.com/keelwright/keelwright/internal/hop"
+
 import (
 	"runtime"
 	"sync"
@@ -7,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
 
@@ -63,6 +66,7 @@ type pipeline struct {
 	running bool   // somebody is running rounds, and will see to any news
 	synced  uint64 // an index that the machine has yet to hear of, or 0
 	stopped bool
+	oldest  protocol.Time // when the first of this round's inputs was queued
 	next    protocol.Time // when the machine must tick
 	armed   protocol.Time // when the first shard will next look at that
 	layout  protocol.Layout
@@ -155,7 +159,11 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	p.owner.Lock()
 	defer p.owner.Unlock()
 	p.mu.Lock()
+	p.oldest = p.now()
 	for _, s := range p.shards {
+		if len(s.inputs) > 0 {
+			p.oldest = min(p.oldest, s.inputsSince)
+		}
 		s.fed, s.inputs = s.inputs, s.fed
 	}
 	synced := p.synced
@@ -166,6 +174,29 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	now := p.now()
 	if synced != 0 {
 		p.machine.Synced(now, synced)
+	}
+	if own && hop.On(hop.C) {
+		for i, s := range p.shards {
+			n, inOrder := 0, true
+			for _, in := range s.fed {
+				_, vote := in.message.(protocol.Vote)
+				_, submit := in.message.(acceptor.Hashed)
+				if inOrder = inOrder && (vote || submit || i == 0 && in.news == nil); inOrder && !submit {
+					p.machine.Receive(now, in.from, in.message)
+				} else {
+					s.fed[n] = in
+					n++
+				}
+			}
+			clear(s.fed[n:])
+			s.fed = s.fed[:n]
+			if i == 0 {
+				p.mu.Lock()
+				early := p.publish()
+				p.mu.Unlock()
+				p.alert(early, link.Wake)
+			}
+		}
 	}
 	for since, i := now, 0; i < len(p.shards); i++ {
 		s := p.shards[i]
@@ -204,7 +235,7 @@ func (p *pipeline) publish() (owed shardSet) {
 	for _, s := range p.shards {
 		if len(s.produced) > 0 {
 			if len(s.outputs) == 0 { // or else it has been told already
-				owed |= s.bit
+				owed, s.outputsSince = owed|s.bit, p.oldest
 			}
 			s.outputs, s.produced = moved(s.outputs, s.produced)
 		}

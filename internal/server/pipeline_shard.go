@@ -46,9 +46,11 @@ type shard struct {
 	_ cpu.CacheLinePad
 
 	// The pipeline's mu guards these.
-	inputs      []input
-	inputsSince protocol.Time
-	outputs     []output
+	inputs       []input
+	inputsSince  protocol.Time
+	outputs      []output
+	outputsSince protocol.Time
+	waitedFor    func(time.Duration)
 
 	_ cpu.CacheLinePad
 
@@ -156,6 +158,9 @@ func (s *shard) Tick(now protocol.Time) (next protocol.Time) {
 			next = p.next
 		}
 		p.armed = next
+	}
+	if s.waitedFor != nil && len(s.outputs) > 0 {
+		s.waitedFor(p.now() - s.outputsSince)
 	}
 	s.sending, s.outputs, s.layout = s.outputs, s.sending, p.layout
 	p.mu.Unlock()

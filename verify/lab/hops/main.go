@@ -106,7 +106,7 @@ func main() {
 	for _, v := range variants {
 		set(v)
 		end := time.Now().Add(time.Duration(secs * 1e9))
-		time.Sleep(time.Duration(secs * 0.3e9))
+		time.Sleep(time.Duration(secs * 0.15e9))
 		s := span{cpu: cpu(dir), from: Now()}
 		if c := os.Getenv("DURING"); c != "" && len(spans) == len(variants)-1 {
 			exec.Command("sh", "-c", c).Run()
@@ -202,7 +202,7 @@ next:
 		}
 		sort.Slice(ps, func(i, j int) bool { return ps[i].total < ps[j].total })
 		b := float64(n) * 16
-		fmt.Printf("%s: p50 %.1f p99%s cpu %.0f+%.0f+%.0f st%.0f\n", v, float64(ps[n/2].total)/1e6, each, c[0]/b, c[1]/b, c[2]/b, c[3]/b)
+		fmt.Printf("%s: %.1f %.1f %.1f (%s) cpu %.0f+%.0f+%.0f st%.0f\n", v, float64(ps[n/2].total)/1e6, float64(ps[n*9/10].total)/1e6, float64(ps[n*99/100].total)/1e6, each, c[0]/b, c[1]/b, c[2]/b, c[3]/b)
 		if !strings.HasSuffix(v, "!") {
 			continue
 		}
