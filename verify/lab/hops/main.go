@@ -166,7 +166,7 @@ next:
 			}
 		}
 		for i, pid := range []int{at[VoteOut].pid, at[VoteIn].pid, at[Told].pid} {
-			p.gc[i] = slices.ContainsFunc(gcs[pid], func(t int64) bool { return t > p.at && t < p.at+20e6 })
+			p.gc[i] = slices.ContainsFunc(gcs[pid], func(t int64) bool { return t > p.at-15e6 && t < p.at+25e6 })
 		}
 		paths = append(paths, p)
 	}
@@ -202,6 +202,8 @@ next:
 		}
 		sort.Slice(ps, func(i, j int) bool { return ps[i].total < ps[j].total })
 		b := float64(n) * 16
+		calm := slices.DeleteFunc(slices.Clone(ps), func(p path) bool { return p.gc[1] })
+		each += fmt.Sprintf("; nogc %.1f", float64(calm[len(calm)*99/100].total)/1e6)
 		fmt.Printf("%s: %.1f %.1f %.1f (%s) cpu %.0f+%.0f+%.0f st%.0f\n", v, float64(ps[n/2].total)/1e6, float64(ps[n*9/10].total)/1e6, float64(ps[n*99/100].total)/1e6, each, c[0]/b, c[1]/b, c[2]/b, c[3]/b)
 		if !strings.HasSuffix(v, "!") {
 			continue
