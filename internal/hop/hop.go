@@ -7,8 +7,10 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -95,6 +97,20 @@ func Start(role int) {
 	Knobs = (*[32]int16)(Map(dir+"/knobs", 4096))
 	records = unsafe.Slice((*Record)(Map(fmt.Sprintf("%s/t-%d-%d", dir, role, os.Getpid()), 24<<22)), 1<<22)
 	watchGC()
+	if role == 1 {
+		go func() {
+			m := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+			var cycle, at uint64
+			for range time.Tick(25 * time.Millisecond) {
+				if metrics.Read(m); m[3].Value.Uint64() != cycle {
+					cycle, at = m[3].Value.Uint64(), m[2].Value.Uint64()
+				}
+				if On(D) && m[2].Value.Uint64()-at > (m[1].Value.Uint64()-m[0].Value.Uint64())*7/10 {
+					runtime.GC()
+				}
+			}
+		}()
+	}
 }
 
 func watchGC() {

@@ -54,11 +54,15 @@ type pipeline struct {
 	net       machineNet
 	load      loadMeter
 
+	submissions []input // that this round has put off
+
 	handedOver chan struct{} // to the machine's own goroutine
 	thread     sync.WaitGroup
 
 	// How long the machine has worked in all, and how long its own goroutine has.
 	worked, threadWorked atomic.Int64
+
+	fresh atomic.Bool
 
 	mu      sync.Mutex
 	hasRoom sync.Cond
@@ -99,6 +103,11 @@ func (p *pipeline) runOwnRounds() {
 			p.alert(owed, link.Wake)
 			p.threadWorked.Add(int64(p.now() - began))
 			for polls := 0; more && polls < maxIdlePolls && !p.hasNews(); polls++ {
+				if hop.On(hop.E) {
+					for until := p.now() + machinePollInterval; !p.fresh.Load() && p.now() < until; {
+					}
+					continue
+				}
 				p.sleep(machinePollInterval)
 			}
 		}
@@ -137,6 +146,7 @@ func (p *pipeline) alert(set shardSet, how func(link)) {
 func (p *pipeline) claim() bool {
 	idle := !p.running
 	p.news, p.running = true, true
+	p.fresh.Store(true)
 	return idle
 }
 
@@ -167,6 +177,7 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 		s.fed, s.inputs = s.inputs, s.fed
 	}
 	synced := p.synced
+	p.fresh.Store(false)
 	p.synced, p.news, p.next = 0, false, protocol.Never
 	p.mu.Unlock()
 	p.hasRoom.Broadcast()
@@ -175,47 +186,7 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	if synced != 0 {
 		p.machine.Synced(now, synced)
 	}
-	if own && hop.On(hop.C) {
-		for i, s := range p.shards {
-			n, inOrder := 0, true
-			for _, in := range s.fed {
-				_, vote := in.message.(protocol.Vote)
-				_, submit := in.message.(acceptor.Hashed)
-				if inOrder = inOrder && (vote || submit || i == 0 && in.news == nil); inOrder && !submit {
-					p.machine.Receive(now, in.from, in.message)
-				} else {
-					s.fed[n] = in
-					n++
-				}
-			}
-			clear(s.fed[n:])
-			s.fed = s.fed[:n]
-			if i == 0 {
-				p.mu.Lock()
-				early := p.publish()
-				p.mu.Unlock()
-				p.alert(early, link.Wake)
-			}
-		}
-	}
-	for since, i := now, 0; i < len(p.shards); i++ {
-		s := p.shards[i]
-		if len(s.fed) > 0 && p.now()-since >= publishAfter {
-			p.mu.Lock()
-			early := p.publish()
-			p.mu.Unlock()
-			p.alert(early, link.Wake)
-			since = p.now()
-		}
-		for _, in := range s.fed {
-			if in.news != nil {
-				in.news(now)
-			} else {
-				p.machine.Receive(now, in.from, in.message)
-			}
-		}
-		s.fed = emptied(s.fed)
-	}
+	p.feed(now)
 	next := p.machine.Tick(now)
 	p.afterTick()
 	layout := p.machine.Layout()
@@ -228,6 +199,51 @@ func (p *pipeline) round(own bool) (owed shardSet, more bool) {
 	}
 	p.next, p.layout, p.running = next, layout, (p.news || own && busy) && !p.stopped
 	return owed, p.running
+}
+
+// feed gives the machine a round's inputs. Submissions come last, since each takes longer than all the rest of its
+// transaction's messages, whose transactions hold locks meanwhile. Links promise no order, but a message never passes news of a session.
+func (p *pipeline) feed(now protocol.Time) {
+	since := now
+	for _, s := range p.shards {
+		if len(s.fed) > 0 {
+			since = p.publishEarly(since)
+		}
+		for _, in := range s.fed {
+			if in.news != nil {
+				p.feedSubmissions(now)
+				in.news(now)
+			} else if _, isSubmission := in.message.(acceptor.Hashed); isSubmission && hop.On(hop.C) {
+				p.submissions = append(p.submissions, in)
+			} else {
+				p.machine.Receive(now, in.from, in.message)
+			}
+		}
+		s.fed = emptied(s.fed)
+	}
+	if len(p.submissions) > 0 {
+		p.publishEarly(since)
+		p.feedSubmissions(now)
+	}
+}
+
+func (p *pipeline) feedSubmissions(now protocol.Time) {
+	for _, in := range p.submissions {
+		p.machine.Receive(now, in.from, in.message)
+	}
+	p.submissions = emptied(p.submissions)
+}
+
+// publishEarly takes and returns the time since which the round has kept its messages.
+func (p *pipeline) publishEarly(since protocol.Time) protocol.Time {
+	if p.now()-since < publishAfter {
+		return since
+	}
+	p.mu.Lock()
+	owed := p.publish()
+	p.mu.Unlock()
+	p.alert(owed, link.Wake)
+	return p.now()
 }
 
 // publish leaves the machine's messages with the shards, and returns those that must be told. It is called with both locks held.

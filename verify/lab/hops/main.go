@@ -122,6 +122,10 @@ func main() {
 		os.WriteFile(f, fmt.Append(nil, procs(dir)), 0o600)
 	}
 	err := cmd.Wait()
+	if c := os.Getenv("AFTER"); c != "" {
+		b, _ := exec.Command("sh", "-c", c, out+"/r/logs").CombinedOutput()
+		defer os.Stdout.Write(b)
+	}
 	txs, gcs := map[uint64][]rec{}, map[int][]int64{}
 	var ngc [3]int
 	for _, p := range procs(dir) {
@@ -202,6 +206,9 @@ next:
 		}
 		sort.Slice(ps, func(i, j int) bool { return ps[i].total < ps[j].total })
 		b := float64(n) * 16
+		if met := slices.DeleteFunc(slices.Clone(ps), func(p path) bool { return !p.gc[1] }); len(met) > 0 {
+			each = fmt.Sprintf("gc75 %.1f", float64(met[len(met)*3/4].total)/1e6)
+		}
 		calm := slices.DeleteFunc(slices.Clone(ps), func(p path) bool { return p.gc[1] })
 		each += fmt.Sprintf("; nogc %.1f", float64(calm[len(calm)*99/100].total)/1e6)
 		fmt.Printf("%s: %.1f %.1f %.1f (%s) cpu %.0f+%.0f+%.0f st%.0f\n", v, float64(ps[n/2].total)/1e6, float64(ps[n*9/10].total)/1e6, float64(ps[n*99/100].total)/1e6, each, c[0]/b, c[1]/b, c[2]/b, c[3]/b)
