@@ -115,8 +115,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [own-machines](own-machines.md): What limits the main job when services have machines and disks of their own.
 - [four-groups](four-groups.md): Whether the rate grows with the number of groups.
 - [runs-at-126a4212](runs-at-126a4212.md): Every run behind the results of that commit, beside `28b0bb78`, and what got worse.
-- [runs-at-35083f81](runs-at-35083f81.md): Every run behind the current results and the table of stores, and the collapse of `fleet`.
-- [Every run of `b633fa1b`](runs-at-b633fa1b.md)
+- [runs-at-35083f81](runs-at-35083f81.md): Every run behind the other loads and the table of stores, and the collapse of `fleet`.
+- [runs-at-b633fa1b](runs-at-b633fa1b.md): Every run behind the current figures for the main job and the scenarios.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
 - [several-cores](several-cores.md): An acceptor uses several cores.
 - [swamped](swamped.md): Where a large fleet is short of CPU, its timers slow down, since they were most of the work.

@@ -32,3 +32,39 @@ Times are in ms. CPU, packets and bytes are for one booking offered. The worst s
 | `peak`, 5 s, `load.rate=100000` | 2 | new | 105,991 | 500,037 | 361.2 | ∞ | 561.7 | 256 | 2.8 | 2,511 | ∞ | 472 | 16.8 | 1930.3 | 0.2 |
 | `peak`, 5 s, `load.rate=100000` | 3 | old | 54,828 | 500,037 | 207.4 | ∞ | 378.9 | 256 | 2.3 | 2,012 | ∞ | 335 | 17.3 | 1506.6 | 0.1 |
 | `peak`, 5 s, `load.rate=100000` | 3 | new | 72,400 | 500,037 | 265.5 | ∞ | 438.0 | 254 | 3.0 | 2,651 | ∞ | 467 | 11.2 | 1645.9 | 0.0 |
+
+## Scenarios at their full length
+
+Each ran once, in this order, on a second machine.
+
+| scenario | failed | offered | p50 | p99 | lock p99 | CPU, µs | packets | bytes | worst second | memory, MB | gap | settling | stolen, % | violations | failures |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| warm-up: `harborline`, 4 s | 1,239 | 119,864 | 19.6 | ∞ | 138.5 | 765 | 6.9 | 3,726 | ∞ | 301 | 14.2 | 1407.2 | 5.3 | 0 | 1,239 refused |
+| `machine-dies`, `cluster.service_processes=400`, `cluster.disk=own` | 135 | 1,769,717 | 16.4 | 152.7 | 102.3 | 766 | 7.6 | 3,891 | 540.4 | 464 | 73.3 | 900.1 | 8.2 | 0 | 135 unknown |
+| `two-disks` | 4,408 | 13,908 | 2.6 | ∞ | 3.7 | 2,739 | 28.7 | 5,095 | ∞ | 209 | 1189.8 | 287.2 | 0.1 | 0 | 4,408 refused |
+| `blackout-old` | 233 | 554,553 | 8.0 | 42.4 | 29.1 | 712 | 10.7 | 4,020 | 150.4 | 360 | 3549.5 | 175.9 | 0.4 | 0 | 233 unknown |
+| `overload` | 1,763,912 | 3,058,574 | ∞ | ∞ | 318.7 | 217 | 3.5 | 1,472 | ∞ | 545 | 16.7 | 1259.1 | 0.2 | 0 | 1,763,912 refused |
+| `slow-participant` | 131,549 | 899,842 | 6.4 | ∞ | 10.0 | 667 | 13.6 | 3,826 | ∞ | 348 | 3.0 | 2029.2 | 0.2 | 0 | 131,542 refused, 7 conflicts |
+| `hot-keys` | 338 | 900,737 | 6.3 | 13.2 | 11.2 | 696 | 13.7 | 4,168 | 18.0 | 462 | 3.0 | 79.0 | 0.2 | 0 | 338 conflicts |
+| `fleet` | 486,576 | 1,499,111 | 438.0 | ∞ | 873.0 | 883 | 10.0 | 3,587 | ∞ | 777 | 5894.4 | 9096.5 | 0.0 | 24,139 | 476,135 refused, 92 timeouts, 10,349 unknown |
+| `reshard` | 17,224 | 750,717 | 7.7 | ∞ | 14.2 | 1,562 | 18.1 | 5,870 | ∞ | 321 | 8.5 | 673.7 | 0.1 | 0 | 16,469 refused, 732 conflicts, 3 timeouts, 20 unknown |
+| `databases` | 22,573 | 1,200,125 | 102.3 | ∞ | 394.8 | 866 | 6.8 | 3,874 | ∞ | 401 | 26.2 | 1657.4 | 0.1 | 0 | 22,573 refused |
+| `hot-rows` | 12,695 | 35,341 | 294.7 | ∞ | 78.9 | 7,235 | 35.0 | 4,595 | ∞ | 152 | 68.5 | 2303.6 | 0.1 | 0 | 12,695 refused |
+| `pauses` | 0 | 899,412 | 6.0 | 15.5 | 12.9 | 625 | 12.8 | 4,064 | 30.1 | 424 | 11.9 | 153.5 | 0.1 | 0 |  |
+| `hiccups` | 0 | 749,724 | 6.1 | 272.4 | 30.1 | 663 | 14.2 | 4,179 | 347.9 | 367 | 479.6 | 653.8 | 0.1 | 0 |  |
+| `old-disk` | 43,959 | 1,799,530 | 6.4 | ∞ | 40.1 | 632 | 12.0 | 4,063 | ∞ | 381 | 1485.2 | 301.8 | 0.1 | 0 | 43,959 refused |
+| `blackout` | 301,238 | 1,393,559 | 8.2 | ∞ | 15.0 | 595 | 9.3 | 3,210 | ∞ | 390 | 10078.0 | 769.9 | 0.3 | 0 | 299,717 refused, 1,521 unknown |
+| `peak` | 0 | 899,379 | 5.8 | 10.5 | 8.9 | 652 | 14.2 | 4,179 | 12.1 | 362 | 3.2 | 37.2 | 0.1 | 0 |  |
+
+Time ran out before `grow`, `zone-dies`, `calm`, and `machine-dies` with its own 16 processes. [The results](../docs/results.md#not-measured) list what else was not run.
+
+## What the runs showed
+
+- **`fleet` still breaks P4.** A report lists only 100 violations, so we checked the history again with a checker that printed the rule of each. All 24,139 were of `settles`.
+  It failed 3 to 24% in each of its first eight seconds, under 0.5% in the next twelve, and 3 to 63% between the kill and the blackout. In its last second, 12 s after the power returned, it still failed 9%.
+- **`peak` at 100,000 a second refused more than the old build in all three pairs,** though the ranges overlap. Its two quiet runs refused 14 and 21%, where [`8e394f71`](runs-at-35083f81.md) refused 12 and 17% on another machine.
+  The [limit that a process's services share](saturated-hosts.md) is new since then. We did not measure it by itself.
+- **The worst second of `machine-dies` went from 141 ms at `30d64152` to 540.** But the host kept 8.2% of this run's time, and 0.2% of that one's. So this run cannot say whether the slower timers of a process that is short of CPU cost anything.
+- The main job has little slack on a busy host: the second machine's warm-up refused 1% of its bookings.
+- In `slow-participant`, over 1% of the bookings that touched no service under a fault failed in at least one second. We did not look at which second, or why.
+- `reshard` failed 33 to 38% in the three seconds of its power loss, 10% in the next, and under 0.5% in any other.
