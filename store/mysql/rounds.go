@@ -15,13 +15,20 @@ type rounds[Q, A any] struct {
 	mu      sync.Mutex
 	next    *round[Q, A]
 	running bool
+	asked   uint64
 }
 
 type round[Q, A any] struct {
-	questions []*Q
+	questions []numbered[Q]
 	done      chan struct{}
 	answer    A
 	err       error
+}
+
+// A question's address would not tell it from the others, since all empty values may have the same one.
+type numbered[Q any] struct {
+	number   uint64
+	question Q
 }
 
 // ask withdraws its question if the context ends first, so no more are queued than there are callers. A round that has begun goes on.
@@ -30,8 +37,9 @@ func (r *rounds[Q, A]) ask(ctx context.Context, question Q) (answer A, _ error) 
 	if r.next == nil {
 		r.next = &round[Q, A]{done: make(chan struct{})}
 	}
-	ours := r.next
-	if ours.questions = append(ours.questions, &question); !r.running {
+	r.asked++
+	ours, number := r.next, r.asked
+	if ours.questions = append(ours.questions, numbered[Q]{number, question}); !r.running {
 		r.running = true
 		go r.run()
 	} else if r.pace != nil {
@@ -44,7 +52,7 @@ func (r *rounds[Q, A]) ask(ctx context.Context, question Q) (answer A, _ error) 
 	case <-ctx.Done():
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		ours.questions = slices.DeleteFunc(ours.questions, func(q *Q) bool { return q == &question })
+		ours.questions = slices.DeleteFunc(ours.questions, func(q numbered[Q]) bool { return q.number == number })
 		return answer, ctx.Err()
 	}
 }
@@ -64,7 +72,7 @@ func (r *rounds[Q, A]) take() (now *round[Q, A], questions []Q) {
 	}
 	if now, r.next = r.next, nil; now != nil {
 		for _, q := range now.questions {
-			questions = append(questions, *q)
+			questions = append(questions, q.question)
 		}
 	}
 	r.running = questions != nil

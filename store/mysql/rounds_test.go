@@ -33,6 +33,30 @@ func TestCallersShareOnlyARoundThatBeganAfterTheyAsked(t *testing.T) {
 	})
 }
 
+// The survey's questions are empty, so nothing in them tells one caller's from another's.
+func TestACallerThatGivesUpWithdrawsOnlyItsOwnQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finish := make(chan struct{})
+		r := rounds[struct{}, int]{answer: func(questions []struct{}) (int, error) {
+			<-finish
+			return len(questions), nil
+		}}
+		impatient, giveUp := context.WithCancel(t.Context())
+		var sharedBy [3]int
+		for i, ctx := range []context.Context{t.Context(), impatient, t.Context()} {
+			go func() { sharedBy[i], _ = r.ask(ctx, struct{}{}) }()
+			synctest.Wait()
+		}
+		giveUp()
+		synctest.Wait()
+		close(finish)
+		synctest.Wait()
+		if want := [3]int{1, 0, 1}; sharedBy != want {
+			t.Errorf("the answers are %v, want %v", sharedBy, want)
+		}
+	})
+}
+
 func TestOnlyVotesThatCanShareARoundWaitForEachOther(t *testing.T) {
 	const votes = 600
 	paced := func(parts int) (r *rounds[int, int], made *int) {
