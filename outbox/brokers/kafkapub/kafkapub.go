@@ -34,6 +34,12 @@ func New(client *kgo.Client, durability Durability) outbox.Publisher {
 		if e.Key != "" { // an empty key would send every such event to one partition
 			record.Key = []byte(e.Key)
 		}
-		return approval.Await(ctx, &sending, e.ID, func() error { return client.ProduceSync(ctx, record).FirstErr() })
+		return approval.Await(ctx, &sending, e.ID, func() error {
+			stored, err := client.ProduceSync(ctx, record).First()
+			if err == nil && stored.Offset < 0 { // the client takes DUPLICATE_SEQUENCE_NUMBER for a success
+				return errors.New("the broker's answer names no stored record, so the event must be sent again")
+			}
+			return err
+		})
 	}
 }

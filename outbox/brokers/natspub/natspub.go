@@ -44,13 +44,21 @@ func New(js jetstream.JetStream, durability Durability) outbox.Publisher {
 		if err != nil {
 			return fmt.Errorf("asking how the stream %s is configured: %w", name, err)
 		}
-		return durability.check(stream.CachedInfo().Config)
+		if err := durability.check(stream.CachedInfo().Config); err != nil {
+			return err
+		}
+		return checkInterest(ctx, stream, subject)
 	}}
 	return func(ctx context.Context, e outbox.Event) error {
 		if err := durable.Require(ctx, e.Topic); err != nil {
 			return err
 		}
-		_, err := js.PublishMsg(ctx, &nats.Msg{Subject: e.Topic, Data: e.Payload}, jetstream.WithMsgID(e.ID))
+		ack, err := js.PublishMsg(ctx, &nats.Msg{Subject: e.Topic, Data: e.Payload}, jetstream.WithMsgID(e.ID))
+		// nats-server 2.10 notes an id before it stores the message, and calls a repeat a duplicate even if it never did.
+		if err == nil && ack.Sequence == 0 {
+			return fmt.Errorf("the stream %s has seen the event's id, but names no stored message: "+
+				"the event may have to wait until the stream's window for duplicates has passed", ack.Stream)
+		}
 		return err
 	}
 }
@@ -60,6 +68,8 @@ func (d Durability) check(stream jetstream.StreamConfig) error {
 	switch {
 	case d != ServersSyncAlways && d != Replicated:
 		return errors.New("nothing was sent: give natspub.New either natspub.ServersSyncAlways or natspub.Replicated")
+	case stream.NoAck:
+		return fmt.Errorf("nothing was sent, since the stream %s never says that it has stored an event: make it without no_ack", stream.Name)
 	case stream.Storage != jetstream.FileStorage:
 		remedy = "make it with file storage"
 	case stream.PersistMode != jetstream.DefaultPersistMode:

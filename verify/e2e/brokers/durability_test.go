@@ -11,6 +11,7 @@ import (
 	natsserver "github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -81,6 +82,8 @@ func TestNoEventGoesToAStreamThatCouldLoseIt(t *testing.T) {
 		"lone":      {durability: natspub.Replicated, remedy: "three replicas"},
 		"in-memory": {jetstream.StreamConfig{Storage: jetstream.MemoryStorage}, natspub.ServersSyncAlways, "file storage"},
 		"async":     {jetstream.StreamConfig{PersistMode: jetstream.AsyncPersistMode}, natspub.ServersSyncAlways, "persist mode"},
+		"silent":    {jetstream.StreamConfig{NoAck: true}, natspub.ServersSyncAlways, "no_ack"},
+		"queue":     {stream: jetstream.StreamConfig{Retention: jetstream.WorkQueuePolicy}, durability: natspub.ServersSyncAlways},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.stream.Name = name
@@ -89,6 +92,81 @@ func TestNoEventGoesToAStreamThatCouldLoseIt(t *testing.T) {
 			sentOrRefused(t, err, int64(must(stream.Info(t.Context())).State.Msgs), c.remedy)
 		})
 	}
+}
+
+// Such a stream acknowledges an event that no consumer wants, and drops it.
+func TestAStreamWithInterestRetentionGetsOnlyWhatAConsumerWants(t *testing.T) {
+	t.Parallel()
+	conn := must(nats.Connect(startNATS(t)))
+	defer conn.Close()
+	js := must(jetstream.New(conn))
+	for name, c := range map[string]struct {
+		consumer *jetstream.ConsumerConfig
+		remedy   string
+	}{
+		"none":    {nil, "consumer"},
+		"other":   {&jetstream.ConsumerConfig{FilterSubject: "other.paid.*"}, "consumer"},
+		"shorter": {&jetstream.ConsumerConfig{FilterSubject: "shorter.*"}, "consumer"},
+		"longer":  {&jetstream.ConsumerConfig{FilterSubject: "longer.booked.eu.>"}, "consumer"},
+		"all":     {&jetstream.ConsumerConfig{}, ""},
+		"star":    {&jetstream.ConsumerConfig{FilterSubject: "star.*.eu"}, ""},
+		"several": {&jetstream.ConsumerConfig{FilterSubjects: []string{"several.paid", "several.booked.>"}}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := must(js.CreateStream(t.Context(), jetstream.StreamConfig{Name: name, Subjects: []string{name + ".>"}, Retention: jetstream.InterestPolicy}))
+			if c.consumer != nil {
+				c.consumer.Durable = "reader"
+				must(stream.CreateConsumer(t.Context(), *c.consumer))
+			}
+			err := natspub.New(js, natspub.ServersSyncAlways)(t.Context(), outbox.Event{ID: "1", Topic: name + ".booked.eu"})
+			sentOrRefused(t, err, int64(must(stream.Info(t.Context())).State.Msgs), c.remedy)
+		})
+	}
+}
+
+// forgetfulStream answers as nats-server 2.10 answers the repeat of a message that it has seen and not stored.
+type forgetfulStream struct{ jetstream.JetStream }
+
+func (forgetfulStream) PublishMsg(context.Context, *nats.Msg, ...jetstream.PublishOpt) (*jetstream.PubAck, error) {
+	return &jetstream.PubAck{Stream: topic, Duplicate: true}, nil
+}
+
+func TestOnlyAnAcknowledgementThatNamesAStoredMessageCounts(t *testing.T) {
+	t.Parallel()
+	event := outbox.Event{ID: "1", Topic: topic}
+	t.Run("NATS", func(t *testing.T) {
+		conn := must(nats.Connect(startNATS(t)))
+		defer conn.Close()
+		js := must(jetstream.New(conn))
+		stream := must(js.CreateStream(t.Context(), jetstream.StreamConfig{Name: topic}))
+		sentOrRefused(t, natspub.New(forgetfulStream{js}, natspub.ServersSyncAlways)(t.Context(), event), 0, "no stored message")
+		for range 2 { // the control, with a true repeat
+			err := natspub.New(js, natspub.ServersSyncAlways)(t.Context(), event)
+			sentOrRefused(t, err, int64(must(stream.Info(t.Context())).State.Msgs), "")
+		}
+	})
+	t.Run("Kafka", func(t *testing.T) {
+		cluster := startKafka(t, 1, flushed)
+		cluster.ControlKey(kmsg.Produce.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+			asked, response := request.(*kmsg.ProduceRequest).Topics[0], request.ResponseKind().(*kmsg.ProduceResponse)
+			response.Topics = []kmsg.ProduceResponseTopic{{Topic: asked.Topic, TopicID: asked.TopicID, Partitions: []kmsg.ProduceResponseTopicPartition{
+				{Partition: asked.Partitions[0].Partition, ErrorCode: kerr.DuplicateSequenceNumber.Code, BaseOffset: -1}}}}
+			return response, nil, true
+		})
+		client := must(kgo.NewClient(kgo.SeedBrokers(cluster.ListenAddrs()...)))
+		defer client.Close()
+		for _, remedy := range []string{"no stored record", ""} { // the broker answers so only once
+			err := kafkapub.New(client, kafkapub.Flushed)(t.Context(), event)
+			sentOrRefused(t, err, storedIn(cluster), remedy)
+		}
+	})
+}
+
+func storedIn(cluster *kfake.Cluster) (stored int64) {
+	for _, partition := range cluster.PartitionInfos(topic) {
+		stored += partition.HighWatermark
+	}
+	return stored
 }
 
 func TestNoEventGoesToATopicThatCouldLoseIt(t *testing.T) {
@@ -113,11 +191,7 @@ func TestNoEventGoesToATopicThatCouldLoseIt(t *testing.T) {
 			client := must(kgo.NewClient(kgo.SeedBrokers(cluster.ListenAddrs()...)))
 			defer client.Close()
 			err := kafkapub.New(client, c.durability)(t.Context(), outbox.Event{ID: "1", Topic: topic})
-			var stored int64
-			for _, partition := range cluster.PartitionInfos(topic) {
-				stored += partition.HighWatermark
-			}
-			sentOrRefused(t, err, stored, c.remedy)
+			sentOrRefused(t, err, storedIn(cluster), c.remedy)
 		})
 	}
 }

@@ -1,0 +1,42 @@
+package natspub
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+// checkInterest refuses a stream that would acknowledge the subject's events and store none, since no consumer wants them.
+func checkInterest(ctx context.Context, stream jetstream.Stream, subject string) error {
+	config := stream.CachedInfo().Config
+	if config.Retention != jetstream.InterestPolicy {
+		return nil
+	}
+	wanted, consumers := false, stream.ListConsumers(ctx)
+	for consumer := range consumers.Info() {
+		filters := consumer.Config.FilterSubjects
+		if len(filters) == 0 {
+			filters = []string{cmp.Or(consumer.Config.FilterSubject, ">")}
+		}
+		wanted = wanted || slices.ContainsFunc(filters, func(filter string) bool { return matches(filter, subject) })
+	}
+	if wanted {
+		return nil
+	}
+	if err := consumers.Err(); err != nil {
+		return fmt.Errorf("asking for the consumers of the stream %s, which needs the right to $JS.API.CONSUMER.LIST.%[1]s: %w", config.Name, err)
+	}
+	return fmt.Errorf("nothing was sent, since the stream %s keeps only what a consumer wants: "+
+		"give it a durable consumer of %s, or another retention policy", config.Name, subject)
+}
+
+// matches reports whether a filter, which may have wildcards, covers a subject. The client exports no such function.
+func matches(filter, subject string) bool {
+	want, filter, filterGoesOn := strings.Cut(filter, ".")
+	token, subject, subjectGoesOn := strings.Cut(subject, ".")
+	return want == ">" || (want == "*" || want == token) && filterGoesOn == subjectGoesOn && (!filterGoesOn || matches(filter, subject))
+}
