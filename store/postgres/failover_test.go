@@ -156,3 +156,24 @@ func TestTheStoreFindsThePrimaryWhenTheFirstHostIsSilent(t *testing.T) {
 		})
 	}
 }
+
+// After the guide's failover, the first host of the connection string is a standby.
+func TestTheApplicationsPoolFindsThePrimaryAsTheStoreDoes(t *testing.T) {
+	pair, silent := dialect.Pair(t), t.TempDir()
+	listener, err := net.Listen("unix", filepath.Join(silent, ".s.PGSQL.5432"))
+	sqltest.Check(t, err)
+	defer listener.Close()
+	for name, first := range map[string]string{"control": pair.Primary.Dir, "a standby": pair.Standby.Dir, "a silent host": silent} {
+		t.Run(name, func(t *testing.T) {
+			store := open(t, strings.Replace(pair.Database(t).DSN, "host=", "host="+first+",", 1), postgres.NoHandler)
+			service, err := keelwright.Start(t.Context(), keelwrighttest.New(t).ServiceProfile("yard"), store)
+			sqltest.Check(t, err)
+			defer service.Close()
+			pool := store.DB(service)
+			defer pool.Close()
+			ctx, cancel := context.WithTimeout(keelwright.Outside(t.Context()), 15*time.Second)
+			defer cancel()
+			sqltest.Check(t, exec(ctx, pool, `INSERT INTO counts VALUES ('k', 1)`))
+		})
+	}
+}

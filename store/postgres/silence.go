@@ -16,10 +16,8 @@ import (
 )
 
 // limitWaitsForSilentHosts keeps a machine that answers nothing from taking up the places in a pool. The
-// driver would wait two minutes to connect to it, and 15 s to close a connection that was interrupted.
+// driver would wait 15 s to close a connection that was interrupted.
 func limitWaitsForSilentHosts(config *pgxpool.Config) {
-	hosts.LimitDials(&config.ConnConfig.Config)
-
 	config.BeforeConnect = func(_ context.Context, own *pgx.ConnConfig) error {
 		var connected atomic.Bool // after which the driver dials only to cancel
 		var preparing atomic.Bool
