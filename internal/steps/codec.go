@@ -34,6 +34,7 @@ const (
 	flagNoResult = flagFailed // which no instruction has
 	flagLasting  = flagFatal  // likewise. An earlier release passes over it
 	flagSharded  = flagWhole  // which no reply has
+	flagDeclines = flagKey    // likewise. An earlier release takes them for the value, which it ignores in a joined call
 )
 
 // ErrMalformed means that bytes are not what they should be the encoding of.
@@ -86,7 +87,8 @@ func DecodeRequest(b []byte) (Request, error) {
 // Encode returns the reply's bytes.
 func (r Reply) Encode() []byte {
 	b := make([]byte, 1, 8+32*len(r.Receipts)+len(r.Value))
-	b[0] = flag(flagFailed, r.Failure != nil) | flag(flagFatal, r.Fatal) | flag(flagConflict, r.Conflict) | flag(flagFound, r.Found) | flag(flagSharded, r.Sharded)
+	b[0] = flag(flagFailed, r.Failure != nil) | flag(flagFatal, r.Fatal) | flag(flagConflict, r.Conflict) | flag(flagFound, r.Found) | flag(flagSharded, r.Sharded) |
+		flag(flagDeclines, len(r.Declines) > 0)
 	b = binary.AppendUvarint(b, uint64(len(r.Receipts)))
 	for _, x := range r.Receipts {
 		b = binary.BigEndian.AppendUint64(appendText(b, x.Service), uint64(x.Replica))
@@ -94,6 +96,9 @@ func (r Reply) Encode() []byte {
 	}
 	if why := r.Failure; why != nil {
 		b = appendText(appendText(append(b, byte(why.Cause)), why.Service), why.Reason[:min(len(why.Reason), protocol.MaxReasonBytes)])
+	}
+	for _, why := range r.Declines { // without their reasons, which could overfill a header
+		b = appendText(b, why.Service)
 	}
 	return append(b, r.Value...)
 }
@@ -114,6 +119,11 @@ func DecodeReply(b []byte) (Reply, error) {
 		d.require(r.Failure.Cause <= protocol.Invalid)
 	}
 	d.require(r.Failure != nil || !r.Fatal)
+	for flags&flagDeclines != 0 && len(d.rest) > 0 && d.err == nil {
+		why := &protocol.Why{Cause: protocol.Declined, Service: string(d.text()), Reason: declinedFurtherOn}
+		d.require(len(r.Declines) < MaxReceipts && len(why.Service) <= protocol.MaxNameBytes)
+		r.Declines = append(r.Declines, why)
+	}
 	r.Value = d.rest
 	return r, d.err
 }

@@ -20,6 +20,7 @@
 //
 //	table.go      a service's open work, and the three rules
 //	tally.go      the receipts that a caller has collected, and draft.go the transaction made of them
+//	declines.go   when one shard's decline ends the work at the others
 //	messages.go   what is sent, and codec.go its bytes
 //	caller.go     the client's end of a call, which repeats it until it is answered
 //	gate.go       where tries wait under overload

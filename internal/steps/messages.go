@@ -59,6 +59,7 @@ type Reply struct {
 	Found    bool          // Value is a result or a record, even if it is empty
 	Sharded  bool          // a first shard has answered Await or Fetch, and others of its service may have parts
 	Value    []byte
+	Declines []*protocol.Why // of the further calls that a joined call went on without. Such a call has no Value, and these take its place
 }
 
 // An Instruction is the payload of each operation in a transaction that has steps or results.

@@ -10,15 +10,20 @@ import (
 // try, or a handler that calls further services. The zero value is empty.
 type Tally struct {
 	Receipts []Receipt
-	Failure  *protocol.Why // the first that keeps the try from committing
-	Conflict bool          // if the try fails, another may do better
+	Failure  *protocol.Why   // the first that keeps the try from committing
+	Conflict bool            // if the try fails, another may do better
+	Declines []*protocol.Why // those that a process let pass, since it had run no other call; see declines.go
 }
 
-// Add takes in a reply.
-func (t *Tally) Add(r Reply) {
+// Add takes in the reply to a call that overlapped no other.
+func (t *Tally) Add(r Reply) { t.AddSince(t.Mark(), r) }
+
+// AddSince takes in the reply to a call that began at a mark.
+func (t *Tally) AddSince(began Mark, r Reply) {
 	if r.Fatal {
 		t.Fail(r.Failure)
 	}
+	t.addDeclines(began, r)
 	t.Conflict = t.Conflict || r.Conflict
 	for _, x := range r.Receipts {
 		if first, ok := t.Find(x.Service); ok && first.Opening != x.Opening {

@@ -4,6 +4,9 @@ const shard = "internal/shard"
 
 // shardBugs break the rules by which slots move. The model of shards breaks each of them too, by a switch of its own.
 var shardBugs = []bug{
+	{"decline-at-another-shard", "A try commits its work at one shard, though another shard of that service has declined.", []edit{
+		{"internal/steps", "t.failIfBeside(t.Declines[earlier:], t.Receipts)", "_ = earlier"},
+	}},
 	{"closed-slot-takes-work", "A shard takes work for a slot that is being copied.", []edit{
 		{shard, "case r.Phase != Open:", "case !r.Phase.Owned():"},
 	}},

@@ -25,6 +25,16 @@ func customerOf(deposit string) string {
 	return customer
 }
 
+// declined ends the name of a deposit that a PostgreSQL branch declines.
+const declined = "/declined"
+
+func judge(deposit string) error {
+	if strings.HasSuffix(deposit, declined) {
+		return keelwright.Decline("the account is closed")
+	}
+	return nil
+}
+
 // customerIn returns a customer whose slot goes to the second of two shards, or one whose slot stays.
 func customerIn(second bool) string {
 	for i := 0; ; i++ {

@@ -97,7 +97,9 @@ func (b sqlBranch) insert(deposit string) string {
 func (b sqlBranch) open() keelwright.Store {
 	if b.kind == localdb.Postgres {
 		store := must(postgres.Open(b.t.Context(), b.dsn, func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
-			if _, err := tx.Exec(ctx, b.insert(string(req.Payload))); err != nil {
+			if err := judge(string(req.Payload)); err != nil {
+				return err
+			} else if _, err := tx.Exec(ctx, b.insert(string(req.Payload))); err != nil {
 				return err
 			}
 			return req.SetResult(req.Payload)

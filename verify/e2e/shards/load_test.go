@@ -39,6 +39,16 @@ func byStep(ctx context.Context, c *keelwright.Client, deposit string) (keelwrig
 // byHTTP has a client call the shard of one customer, whose handler calls that of the deposit's. A handler
 // knows of the shards only what their redirects tell it.
 func (b *bank) byHTTP() way {
+	call := b.serveHTTP()
+	return func(ctx context.Context, c *keelwright.Client, deposit string) (keelwright.Result, error) {
+		return c.Run(ctx, func(ctx context.Context) error {
+			return errors.Join(call(ctx, deposit, "/pass", deposit), keelwright.SetResult(ctx, service, []byte(deposit)))
+		}, keelwright.Key(service, deposit))
+	}
+}
+
+// serveHTTP gives each PostgreSQL shard the routes /deposit and /pass, and returns a way to call them.
+func (b *bank) serveHTTP() func(ctx context.Context, customer, path, deposit string) error {
 	hosts := make([]string, len(b.stores))
 	web := &http.Client{Transport: kwhttp.Transport(service, kwhttp.Shards(func(n int) string { return hosts[n] }, nil))}
 	call := func(ctx context.Context, customer, path, deposit string) error {
@@ -51,13 +61,19 @@ func (b *bank) byHTTP() way {
 	for n, store := range b.stores {
 		db := store.(*postgres.Store).DB(b.served[n])
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if deposit := r.URL.RawQuery; kwhttp.Join(r, func(ctx context.Context) error {
+			deposit := r.URL.RawQuery
+			err := kwhttp.Join(r, func(ctx context.Context) error {
 				if r.URL.Path == "/pass" {
 					return call(ctx, customerOf(deposit), "/deposit", deposit)
+				} else if err := judge(deposit); err != nil {
+					return err
 				}
 				_, err := db.ExecContext(ctx, b.branches[n].(sqlBranch).insert(deposit))
 				return err
-			}) != nil {
+			})
+			if errors.Is(err, keelwright.ErrDeclined) {
+				w.WriteHeader(http.StatusConflict)
+			} else if err != nil {
 				w.WriteHeader(http.StatusInternalServerError)
 			}
 		}))
@@ -66,11 +82,7 @@ func (b *bank) byHTTP() way {
 		defer server.Start()
 		b.Cleanup(func() { server.Close(); check(db.Close()) })
 	}
-	return func(ctx context.Context, c *keelwright.Client, deposit string) (keelwright.Result, error) {
-		return c.Run(ctx, func(ctx context.Context) error {
-			return errors.Join(call(ctx, deposit, "/pass", deposit), keelwright.SetResult(ctx, service, []byte(deposit)))
-		}, keelwright.Key(service, deposit))
-	}
+	return call
 }
 
 // load makes deposits in each way until stop is called, and then one at each of two shards. Stop returns those that committed.
