@@ -26,8 +26,8 @@ func TestALostPartThatIsVetoedStillKeepsItsKeyWaiting(t *testing.T) {
 	}
 
 	p := next.Machine.(*participant.Participant)
-	p.FailedOver()
 	k.hand(k.acceptors[2], next, protocol.Prepare{ID: k.part.ID, Op: protocol.Op{Service: "vessel"}, Roster: vesselAlone, Client: "desk"})
+	p.FailedOver()                                                                            // that was its first call to reach the standby
 	k.acceptors[2].logged(protocol.Phase1a{ID: k.part.ID, Ballot: protocol.Ballot{Round: 2}}) // it gives up on that vote
 	if k.runAmong(6*time.Second, others); next.marker.prepares == 0 {
 		t.Fatal("the standby was not asked to prepare the part")
