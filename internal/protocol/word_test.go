@@ -151,3 +151,17 @@ func TestAWordCoversTheLastEpochOfAnAcceptorThatIsAway(t *testing.T) {
 		t.Error("the store needs a second word for one loss")
 	}
 }
+
+func TestAWordCoversTheLossesOfAGroupThatWasAway(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(2)
+	c.run(time.Second)
+	lost := nthPart(1)
+	lost.ID.Epoch = c.acceptors[3].Machine.(*acceptor.Acceptor).Status().Notice.Epoch
+	c.accept(lost, c.acceptors[3:]...)
+	n := c.serveVolume(data, 1)
+	c.runAmong(5*time.Second, c.acceptors[:3])
+	if c.pass(time.Second); !n.hasEveryKey() || c.stopsFor(n, lost) {
+		t.Error("the store needs a second word for one loss")
+	}
+}

@@ -76,6 +76,8 @@ const (
 
 // Running a store (job.go, host.go).
 const (
+	// checkPollInterval is how often a call that has come before the end of the store's check looks again.
+	checkPollInterval = 5 * time.Millisecond
 
 	// evictAfter is how long an interrupted Prepare has to return by itself.
 	evictAfter = 100 * time.Millisecond

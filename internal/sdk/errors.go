@@ -48,6 +48,8 @@ func WhyNot(err error) *protocol.Why {
 		return &protocol.Why{Cause: protocol.Abandoned, Reason: redirect.Error()}
 	case err == shard.ErrNoKey: // the caller's mistake, which must not count against the service
 		return &protocol.Why{Cause: protocol.Invalid, Reason: err.Error()}
+	case errors.As(err, new(uncheckedError)):
+		return &protocol.Why{Cause: protocol.Unreachable, Reason: err.Error()}
 	case errors.Is(err, ErrForgotten):
 		return &protocol.Why{Cause: protocol.Stale}
 	case errors.Is(err, ErrVetoed):

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // failovers follows a store's count of them; see [participant.Participant.FailedOver].
@@ -13,7 +16,15 @@ type failovers struct {
 	count   atomic.Pointer[func() uint64] // nil unless the store keeps one
 	told    uint64                        // to the protocol, in the runner's turns
 	checked atomic.Uint64                 // the count at which the store was last found to lack nothing
+
+	mayBegin atomic.Bool                    // as the protocol last said
+	awaits   atomic.Pointer[uncheckedError] // likewise, or nil
 }
+
+// An uncheckedError says what the check of the store waits for; see [participant.Participant.Awaits].
+type uncheckedError string
+
+func (e uncheckedError) Error() string { return string(e) }
 
 type failoversKey struct{}
 
@@ -56,7 +67,14 @@ func (f *failovers) counted() bool { return f.count.Load() != nil }
 
 // noteChecked ends a turn.
 func (p *Participant) noteChecked() {
-	if f := &p.failovers; p.machine.HasEveryKey() {
+	f := &p.failovers
+	f.mayBegin.Store(p.machine.MayBegin())
+	if what := p.machine.Awaits(); what == "" {
+		f.awaits.Store(nil)
+	} else if was := f.awaits.Swap(new(uncheckedError(what))); was == nil || was.Error() != what {
+		p.warnings.warn(p.logger, "the service refuses work, because "+what)
+	}
+	if p.machine.HasEveryKey() {
 		f.checked.Store(f.told)
 	} else {
 		f.checked.Store(unchecked)
@@ -68,8 +86,25 @@ func (f *failovers) vouch() error {
 	if !f.counted() {
 		return errUncounted
 	}
-	if f.now() != f.checked.Load() {
-		return errRechecking
+	if f.now() == f.checked.Load() {
+		return nil
+	}
+	if err := f.awaits.Load(); err != nil {
+		return *err
+	}
+	return errRechecking
+}
+
+// awaitCheck comes before any work is opened, since a handler's refusals and reads are answers too.
+func (f *failovers) awaitCheck(ctx context.Context) error {
+	for waited := time.Duration(0); !f.mayBegin.Load(); waited += checkPollInterval {
+		if err := f.awaits.Load(); err != nil {
+			return *err
+		}
+		if waited >= steps.Lease || ctx.Err() != nil {
+			return uncheckedError("the acceptors have yet to check its store")
+		}
+		time.Sleep(checkPollInterval)
 	}
 	return nil
 }

@@ -43,6 +43,9 @@ type openWork = steps.Holder[Work]
 
 // begin returns the work in a holder, which the first caller begins.
 func (h *Host) begin(ctx context.Context, w *openWork, service string, info WorkInfo) (Work, error) {
+	if err := h.p.failovers.awaitCheck(ctx); err != nil {
+		return nil, err
+	}
 	work, err := w.Begin(func() (Work, error) { return h.store.Begin(ctx, service, info) })
 	if err == steps.ErrEnded {
 		err = ErrWorkEnded

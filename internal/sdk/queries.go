@@ -30,6 +30,8 @@ func (h *Host) check(q *steps.Query, service, key string, slot shard.Slot) {
 		h.respond(route, reply.Encode())
 	case errors.As(err, new(*shard.Redirect)):
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: service, Reason: WhyNot(err).Reason}))
+	case errors.As(err, new(uncheckedError)):
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Unreachable, Service: service, Reason: err.Error()}))
 	case errors.Is(err, errAnothersKey): // which asking again would not mend
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: service, Reason: err.Error()}))
 	case !errors.Is(err, ErrConflict) && !errors.Is(err, ErrNoRoom): // those pass, and the client repeats a question that has no answer

@@ -103,7 +103,22 @@ var identityBugs = []bug{
 		{protocol, "!s.counted || slices", "slices"},
 	}},
 	{"one-group-frees-keys", "A key is called free before every group has shown its commits.", []edit{
-		{protocol, "default:\n\t\t\ts.complete = false", "default:"},
+		{protocol, "s.complete = !incomplete && ", "s.complete = "},
+	}},
+	{"one-group-lets-work-begin", "A process takes new work before every group has checked its store.", []edit{
+		{protocol, "s.cleared || !incomplete && ", "s.cleared || "},
+	}},
+	{"doubts-let-work-begin", "A process takes new work while a part that its store lacks may have committed.", []edit{
+		{protocol, "!incomplete && !s.doubtsAVote()", "!incomplete"},
+	}},
+	{"unchecked-group-answered", "A store is told to veto a part for a group that has not checked it.", []edit{
+		{protocol, "slices.Contains(p.sharing.groups, g)", "true"},
+	}},
+	{"new-server-votes-unchecked", "A part that may have run on a standby votes before every group has checked that.", []edit{
+		{protocol, "s.beganAt < p.failedOverAt && !p.sharing.cleared", "false"},
+	}},
+	{"word-passes-over-a-group", "An operator's word is used before every group has said what the store has lost.", []edit{
+		{protocol, "(!p.isFirstOnAWord(view) || p.everyGroupHasListed())", "true"},
 	}},
 	{"doubts-free-keys", "A key is called free while a part that the store lacks may yet commit.", []edit{
 		{protocol, "s.complete && len(s.doubts) == 0", "s.complete"},

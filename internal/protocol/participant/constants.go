@@ -19,6 +19,9 @@ const (
 	// finishInterval is how soon a store that failed to apply an outcome is asked again.
 	finishInterval = 100 * time.Millisecond
 
+	// checkWait is how long new work waits for the rest of a store's check, before it is refused with the reason.
+	checkWait = time.Second
+
 	// aloneWait is how long a newcomer waits for a verdict on its mark, or for the outcome of a part that its store lacks.
 	aloneWait = 2 * time.Second
 )

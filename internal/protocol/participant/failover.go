@@ -87,6 +87,6 @@ func (p *Participant) noteReturn() {
 		clear(s.seen)
 		s.checkAfresh()
 		p.checkPartsInHand()
-		s.returned, s.changed = true, true
+		s.returned, s.changed, s.explainAt = true, true, p.Now+checkWait
 	}
 }

@@ -117,6 +117,10 @@ func (p *Participant) onShown(from protocol.AcceptorID, part protocol.Part) {
 // votePrepared takes a part that is durable.
 func (p *Participant) votePrepared(s *localPart) {
 	protocol.Assert(s.tx.outcome != protocol.Aborted, "no part votes prepared after an abort")
+	if s.beganAt < p.failedOverAt && !p.sharing.cleared && s.tx.outcome == protocol.Undecided { // it may have run on the new server
+		p.cast(s, protocol.Vote{Cause: protocol.Abandoned})
+		return
+	}
 	if sh := p.unshown(s.part(), s.tx.roster, s); sh != nil {
 		sh.vote = s
 		return

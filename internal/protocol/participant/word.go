@@ -71,11 +71,15 @@ func (p *Participant) isFirstOnAWord(view identity.View) bool {
 	return p.claim.word > 0 && p.sharing.own.Count > 0 && !p.sharing.veteran && view.IsUnserved()
 }
 
-// everyGroupHasListed is what a word waits a while for. Any epochs that it leaves out can stop the service again.
+// enoughHaveListed reports whether a newcomer may go on. A word waits for every group, since it gives up only the epochs that
+// it has been told of, and any other could stop the service again for the same loss.
+func (p *Participant) enoughHaveListed(view identity.View) bool {
+	return p.anyMajority(p.sharing.hasListed) && (!p.isFirstOnAWord(view) || p.everyGroupHasListed())
+}
+
 func (p *Participant) everyGroupHasListed() bool {
-	return p.anyMajority(p.sharing.hasListed) && !slices.ContainsFunc(p.Layout().Groups, func(g protocol.Group) bool {
-		return g.Stage != protocol.Joining && g.Stage != protocol.Retired && !p.majorityOf(g.ID, p.sharing.hasListed)
-	})
+	_, found := p.uncheckedGroup(func(g protocol.GroupID) bool { return p.majorityOf(g, p.sharing.hasListed) })
+	return !found
 }
 
 // refusesAsGivenUp reports whether a Prepare would reach the store in an epoch that our mark names. local may be nil.

@@ -49,3 +49,14 @@ func TestAWordCoversNoLaterVote(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStoreWorksWithoutTheCommitsOfEitherGroup(t *testing.T) {
+	if err := (Groups{}).Check(); err != nil {
+		t.Error(err)
+	}
+	for weakened, want := range map[Groups]string{{BeginOnOne: true}: "takes new work", {AnswerAnyone: true}: "can veto"} {
+		if err := weakened.Check(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with %+v the model found %v, and should find that a store %s", weakened, err, want)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package protocol_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+)
+
+// partIn returns a part of a transaction in some group.
+func partIn(g protocol.GroupID, n uint32) protocol.Part {
+	part := nthPart(n)
+	part.ID.Epoch.Series = protocol.Era{}.NewSeries(g.Acceptor(0), 7)
+	return part
+}
+
+// afterADeath returns a contest whose only process has served a volume, and died.
+func afterADeath(groups int) (*contest, volume) {
+	c, data := newContest(1, groups), volume{}
+	first := c.serveVolume(data, 0)
+	c.heal()
+	c.remove(first)
+	return c, data
+}
+
+// offer has an acceptor ask a process to prepare a part. It reports whether the store was called, or else the reason for a refusal.
+func (c *contest) offer(from, n *contestant, part protocol.Part) (began bool, refusal string) {
+	before := n.marker.prepares
+	c.hand(from, n, protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}})
+	for _, l := range c.links {
+		for _, m := range slices.Concat(l.inbox[:]...) {
+			if vote, is := m.(protocol.Vote); is && vote.ID == part.ID {
+				refusal = vote.Reason
+			}
+		}
+	}
+	return n.marker.prepares > before, refusal
+}
+
+// This is also the story of the simulator's seed 23071000690 at b633fa1b.
+func TestNoWorkBeginsUntilEveryGroupHasShownItsCommits(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		c, data := afterADeath(2)
+		part := partIn(1, 1)
+		if c.accept(part, c.acceptors[3:]...); !lost {
+			data[seriesOf(part)] = 1
+		}
+		n := c.serveVolume(data, 0)
+		c.runAmong(10*time.Second, c.acceptors[:3])
+		if began, refusal := c.offer(c.acceptors[0], n, partIn(0, 2)); began || !strings.Contains(refusal, "group 1") {
+			t.Errorf("with group 1 away, whether work begins is %t, and the refusal is %q", began, refusal)
+		}
+		c.heal()
+		if began, _ := c.offer(c.acceptors[0], n, partIn(0, 3)); began == lost {
+			t.Errorf("whether the part is lost is %t, and so is whether work begins once the group is back", lost)
+		}
+	}
+}
+
+func TestWorkWaitsAMomentForTheLastGroup(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(2)
+	n := c.serveVolume(data, 0)
+	c.runAmong(100*time.Millisecond, c.acceptors[:3])
+	began, refusal := c.offer(c.acceptors[0], n, partIn(0, 1))
+	if c.heal(); began || refusal != "" || n.marker.prepares != 1 {
+		t.Errorf("whether it began early is %t, its refusal is %q, and in the end it has prepared %d parts", began, refusal, n.marker.prepares)
+	}
+}
+
+func TestAProcessThatRunsOutlastsAGroupUntilItsStoreFailsOver(t *testing.T) {
+	t.Parallel()
+	for _, failsOver := range []bool{false, true} {
+		c, data := afterADeath(2)
+		n := c.serveVolume(data, 0)
+		p, underWay := n.Machine.(*participant.Participant), partIn(0, 1)
+		c.heal()
+		for _, a := range c.acceptors[3:] {
+			c.isolate(a)
+		}
+		p.Reviewed(c.now, nil, false)
+		p.Reviewed(c.now, nil, true)
+		if c.offer(c.acceptors[0], n, underWay); failsOver {
+			p.FailedOver()
+		}
+		data[seriesOf(underWay)] = 1
+		p.Prepared(c.now, underWay, nil)
+		c.runAmong(100*time.Millisecond, c.acceptors[:3])
+		p.Synced(c.now)
+		voted := c.isAYesInFlight()
+		if began, _ := c.offer(c.acceptors[0], n, partIn(0, 2)); began == failsOver || voted == failsOver {
+			t.Errorf("whether it has failed over is %t, whether it votes is %t, and whether work begins is %t", failsOver, voted, began)
+		}
+	}
+}
+
+func TestTwoCopiesDoNotWorkBesideAGroupEach(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(2)
+	for _, a := range c.acceptors {
+		c.isolate(a)
+	}
+	one, other := c.serveVolume(maps.Clone(data), 0), c.serveVolume(data, 0)
+	for ; c.now < 10*time.Second; c.now += 500 * time.Millisecond {
+		c.settle([]*contestant{one}, c.acceptors[:3])
+		c.settle([]*contestant{other}, c.acceptors[3:])
+	}
+	first, _ := c.offer(c.acceptors[0], one, partIn(0, 1))
+	if second, _ := c.offer(c.acceptors[3], other, partIn(1, 2)); first && second {
+		t.Error("both begin work")
+	}
+}
+
+func TestNoWorkBeginsWhileALackedPartMayHaveCommitted(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(1)
+	lacked := nthPart(1)
+	c.accept(lacked, c.acceptors...)
+	c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
+	n := c.serveVolume(data, 0)
+	c.run(10 * time.Second)
+	for _, part := range []protocol.Part{nthPart(2), lacked} {
+		if began, refusal := c.offer(c.acceptors[0], n, part); began || !strings.Contains(refusal, "an earlier transaction") {
+			t.Errorf("before the outcome, whether work begins is %t, and the refusal is %q", began, refusal)
+		}
+	}
+	c.hand(c.acceptors[0], n, protocol.Decision{ID: lacked.ID, Outcome: protocol.Aborted})
+	n.Machine.(*participant.Participant).Finished(c.now, lacked, true)
+	c.heal()
+	if began, _ := c.offer(c.acceptors[0], n, nthPart(3)); !began {
+		t.Error("the part has aborted, and no work begins")
+	}
+}
+
+func TestAStoreAnswersOnlyTheGroupsThatHaveCheckedIt(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(2)
+	n := c.serveVolume(data, 0)
+	c.runAmong(5*time.Second, c.acceptors[:3])
+	for g := range protocol.GroupID(2) {
+		part, before := partIn(g, 1), n.marker.recoveries
+		c.hand(c.acceptors[3*g], n, protocol.Inquiry{ID: part.ID, Service: part.Service})
+		if asked := n.marker.recoveries > before; asked != (g == 0) {
+			t.Errorf("whether the store is told to veto a part for group %d is %t", g, asked)
+		}
+	}
+}
