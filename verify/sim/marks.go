@@ -62,9 +62,6 @@ func lackedMarks(floors map[protocol.SeriesID]uint32, marks []protocol.Epoch) []
 	return slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Epoch) bool { return floors[mark.Series] >= mark.Number })
 }
 
-// outcomeWait is how long a newcomer waits to hear whether a part that its store lacks has committed.
-const outcomeWait = 2 * time.Second
-
 // checkServed follows each turn of a process whose store claims its names.
 func (p *participant) checkServed() {
 	s := p.store
@@ -72,12 +69,12 @@ func (p *participant) checkServed() {
 	if s.lostACommit && p.machine.HasEveryKey() && !slices.ContainsFunc(s.replicas, hasWord) {
 		p.w.violate("one commit for each key", "%s has lost a commit, and would call its key free without an operator's word", p.name)
 	}
+	if s.lostACommit && p.machine.MayBegin() && !slices.ContainsFunc(s.replicas, hasWord) {
+		p.w.violate("one name has one store", "%s has lost a commit, and takes new work without an operator's word", p.name)
+	}
 	p.checkLostKeys()
 	if p.spoke || !p.machine.SpeaksForItsServices() {
 		return
-	}
-	if s.lostACommit && !slices.ContainsFunc(s.replicas, hasWord) && p.w.now < p.born+outcomeWait/2 {
-		p.w.violate("one name has one store", "%s has lost a commit, and is served without an operator's word", p.name)
 	}
 	p.spoke, s.servedIn = true, max(s.servedIn, p.word+1)
 }
