@@ -24,22 +24,24 @@ const (
 type Service struct {
 	base   string
 	client *http.Client
+	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // NewService takes http://HOST:PORT/PATH, with a loopback host, or unix:PATH. Whoever can
 // call a participant's endpoints can break atomicity, so they stay off the network.
 func NewService(address string) (*Service, error) {
 	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Second}
-	s := &Service{client: &http.Client{
+	s := &Service{dial: new(net.Dialer).DialContext, client: &http.Client{
 		Transport:     transport,
 		Timeout:       callTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	if path, ok := strings.CutPrefix(address, unixPrefix); ok {
 		s.base = "http://localhost"
-		transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		s.dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", path)
 		}
+		transport.DialContext = s.dial
 		return s, nil
 	}
 	u, err := url.Parse(address)

@@ -27,7 +27,11 @@ func NewStore(address string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{Service: service, preparing: make(chan struct{}, maxConnections/2), recovering: make(chan struct{}, maxConnections/4), vetoing: make(chan struct{}, maxConnections/16), confirming: make(chan struct{}, maxConnections/16)}, nil
+	return storeOf(service), nil
+}
+
+func storeOf(service *Service) *Store {
+	return &Store{Service: service, preparing: make(chan struct{}, maxConnections/2), recovering: make(chan struct{}, maxConnections/4), vetoing: make(chan struct{}, maxConnections/16), confirming: make(chan struct{}, maxConnections/16)}
 }
 
 // The contract's messages. Numbers of 64 bits go as 16 hexadecimal digits, since JavaScript

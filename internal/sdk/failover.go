@@ -14,6 +14,7 @@ import (
 // failovers follows a store's count of them; see [participant.Participant.FailedOver].
 type failovers struct {
 	count   atomic.Pointer[func() uint64] // nil unless the store keeps one
+	counted atomic.Bool                   // and it misses none
 	told    uint64                        // to the protocol, in the runner's turns
 	checked atomic.Uint64                 // the count at which the store was last found to lack nothing
 
@@ -30,6 +31,14 @@ type failoversKey struct{}
 
 // CountFailovers is described at the root package's.
 func CountFailovers(ctx context.Context, count func() uint64) {
+	CountSomeFailovers(ctx, count)
+	if f, ok := ctx.Value(failoversKey{}).(*failovers); ok {
+		f.counted.Store(true)
+	}
+}
+
+// CountSomeFailovers is [CountFailovers] for a store that may also go back without knowing it.
+func CountSomeFailovers(ctx context.Context, count func() uint64) {
 	if f, ok := ctx.Value(failoversKey{}).(*failovers); ok {
 		if earlier := f.count.Load(); earlier != nil { // a wrapper and the store inside it may each have one
 			f.count.Store(new(func() uint64 { return (*earlier)() + count() }))
@@ -63,8 +72,6 @@ var errUncounted = errors.New("the service's store does not say when its databas
 // unchecked is no store's count.
 const unchecked = math.MaxUint64
 
-func (f *failovers) counted() bool { return f.count.Load() != nil }
-
 // noteChecked ends a turn.
 func (p *Participant) noteChecked() {
 	f := &p.failovers
@@ -83,7 +90,7 @@ func (p *Participant) noteChecked() {
 
 // vouch follows a read that has found nothing in the store, and fails if that may only show what a failover has lost.
 func (f *failovers) vouch() error {
-	if !f.counted() {
+	if !f.counted.Load() {
 		return errUncounted
 	}
 	if f.now() == f.checked.Load() {

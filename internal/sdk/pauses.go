@@ -127,7 +127,7 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 		}
 		return err
 	})
-	if err == nil && h.p.failovers.counted() {
+	if err == nil && h.p.failovers.counted.Load() {
 		err = h.p.failovers.vouch()
 	}
 	if err != nil {
