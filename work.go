@@ -15,7 +15,7 @@ import (
 // holds no lock for longer.
 const Lease = steps.Lease
 
-// WorkInfo describes one try of [Client.Run]. All but First and Joined is the same at every service.
+// WorkInfo describes one try of [Client.Run]. All but First, Joined and KeyRetention is the same at every service.
 type WorkInfo struct {
 	Name     [16]byte // random, and not the transaction's id, which is minted when the work is complete
 	Client   string   // the name of the client's credential
@@ -32,6 +32,10 @@ type WorkInfo struct {
 	// OnlyReadsClaims says that the work looks up a key or a result, and is then discarded. It runs no handler. A try with a
 	// key that is turned away needs such a lookup to learn that it has failed, so it should not wait for the same room.
 	OnlyReadsClaims bool
+
+	// KeyRetention is for [WorkStore.Begin]: the least time for which the work's claims must be kept. Services that share a store
+	// may differ in that, so the store saves it with each claim. If it is 0, the retention of ExpireClaims alone applies.
+	KeyRetention time.Duration
 }
 
 // A WorkStore is a [Store] that can do work before the transaction has an id. Steps, joined calls,
@@ -42,9 +46,9 @@ type WorkStore interface {
 	// Begin opens a local transaction. The context bounds only this call.
 	Begin(ctx context.Context, service string, info WorkInfo) (Work, error)
 
-	// ExpireClaims may drop the claims that were committed longer ago than the retention. It must
-	// drop none sooner, whatever the wall clock does. It is called about once a minute. The records
-	// that Forget has left for Confirm may go likewise.
+	// ExpireClaims may drop the claims that were committed longer ago than both the retention and their
+	// work's [WorkInfo.KeyRetention]. It must drop none sooner, whatever the wall clock does. Each service of the store calls it
+	// about once a minute. The records that Forget has left for Confirm may go after the retention.
 	ExpireClaims(ctx context.Context, retention time.Duration) error
 }
 

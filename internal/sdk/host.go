@@ -46,6 +46,7 @@ func (h *Host) begin(ctx context.Context, w *openWork, service string, info Work
 	if err := h.p.failovers.awaitCheck(ctx); err != nil {
 		return nil, err
 	}
+	info.KeyRetention = max(h.p.cfg.KeyRetention, time.Millisecond)
 	work, err := w.Begin(func() (Work, error) { return h.store.Begin(ctx, service, info) })
 	if err == steps.ErrEnded {
 		err = ErrWorkEnded

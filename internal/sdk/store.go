@@ -57,6 +57,7 @@ type WorkInfo struct {
 	Joined   bool
 
 	OnlyReadsClaims bool
+	KeyRetention    time.Duration
 }
 
 // A ClaimKey names an idempotency key or a result in a store.

@@ -24,6 +24,10 @@ const (
 	// The age advances by at most ageStep at a time, and so a row is at most that much younger than it seems.
 	ageStep = time.Minute
 
+	// A claim with a retention of its own has that added to its count, and ownRetention too. So any service of the store
+	// may sweep it, and an earlier release leaves it alone.
+	ownRetention = 1 << 56
+
 	sweepsPerRetention = 4
 	sweepBatch         = 512
 )
@@ -60,7 +64,7 @@ func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte)
 		}
 		return tx.withRow(keptService, string(key[:]), exclusive, func(c *claim) error {
 			if earlier = c.row.value; earlier == nil {
-				c.written, c.value = true, append([]byte{}, value...)
+				c.keep(value)
 			}
 			return nil
 		})
@@ -69,6 +73,13 @@ func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte)
 		return nil, false, err
 	}
 	return bytes.Clone(earlier), earlier != nil, nil
+}
+
+// keep writes a claim of some work.
+func (c *claim) keep(value []byte) {
+	if c.written, c.value = true, append([]byte{}, value...); c.tx.keyRetention > 0 {
+		c.setDelta(ownRetention + c.tx.keyRetention.Milliseconds())
+	}
 }
 
 // ExpireClaims implements [keelwright.WorkStore].
@@ -88,7 +99,8 @@ func (db *DB) ExpireClaims(ctx context.Context, retention time.Duration) error {
 		return err
 	}
 	expiredBy := func(retention time.Duration) int64 { return age - (retention + ageStep).Milliseconds() - 1 }
-	if receipts := steps.RetentionsOf(ctx, retention).Cluster; age >= a.droppedAt+receipts.Milliseconds()/sweepsPerRetention {
+	receipts := steps.RetentionsOf(ctx, retention).Cluster
+	if age >= a.droppedAt+receipts.Milliseconds()/sweepsPerRetention {
 		if err := db.dropOldFence(expiredBy(receipts)); err != nil {
 			return err
 		}
@@ -97,13 +109,15 @@ func (db *DB) ExpireClaims(ctx context.Context, retention time.Duration) error {
 	if age < a.sweptAt+retention.Milliseconds()/sweepsPerRetention {
 		return nil
 	}
-	before := expiredBy(retention)
-	for from := []byte(nil); before >= 0; {
+	expired := func(count int64) bool {
+		return count <= expiredBy(retention) || count >= ownRetention && count-ownRetention <= expiredBy(receipts)
+	}
+	for from := []byte(nil); expiredBy(receipts) >= 0; {
 		var keys []string
-		if keys, from, err = db.keptBefore(from, before); err != nil {
+		if keys, from, err = db.findExpired(from, expired); err != nil {
 			return db.check(err)
 		}
-		if err := db.update(ctx, keptService, func(tx *Tx) error { return dropKept(tx, keys, before) }); err != nil {
+		if err := db.update(ctx, keptService, func(tx *Tx) error { return dropKept(tx, keys, expired) }); err != nil {
 			return err
 		}
 		if from == nil {
@@ -117,8 +131,8 @@ func (db *DB) ExpireClaims(ctx context.Context, retention time.Duration) error {
 	return nil
 }
 
-// keptBefore looks at a batch of the tables' rows, and returns the old ones and where to go on, or nil.
-func (db *DB) keptBefore(from []byte, before int64) (keys []string, next []byte, err error) {
+// findExpired looks at a batch of the tables' rows, and returns the old ones and where to go on, or nil.
+func (db *DB) findExpired(from []byte, expired func(count int64) bool) (keys []string, next []byte, err error) {
 	prefix := []byte(keptPrefix)
 	err = db.tables.iterate(slices.Concat(prefix, from), func(it *pebble.Iterator) error {
 		for it.First(); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
@@ -127,7 +141,7 @@ func (db *DB) keptBefore(from []byte, before int64) (keys []string, next []byte,
 				next = bytes.Clone(key)
 				break
 			}
-			if len(key) == len(keelwright.ClaimKey{}) && value.varint() <= before {
+			if len(key) == len(keelwright.ClaimKey{}) && expired(value.varint()) {
 				keys = append(keys, string(key))
 			}
 		}
@@ -137,10 +151,10 @@ func (db *DB) keptBefore(from []byte, before int64) (keys []string, next []byte,
 }
 
 // dropKept looks at each row again, since the tables may be behind.
-func dropKept(tx *Tx, keys []string, before int64) error {
+func dropKept(tx *Tx, keys []string, expired func(count int64) bool) error {
 	for _, key := range keys {
 		err := tx.with(key, exclusive, func(c *claim) error {
-			if c.row.count <= before {
+			if expired(c.row.count) {
 				c.written, c.value = true, nil
 				c.setDelta(-c.row.count)
 			}

@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -64,4 +65,36 @@ func TestClaimsExpireByRunningTimeFromTheirCommit(t *testing.T) {
 	wantKept(keys, keys+1, 1)
 	run(1, time.Minute)
 	wantKept(keys, keys+1, 0)
+}
+
+func TestEachServiceOfAStoreKeepsItsKeysForItsOwnRetention(t *testing.T) {
+	fs, ctx := vfs.NewCrashableMem(), t.Context()
+	db, retentions := open(t, fs, nil), []time.Duration{time.Minute, 20 * time.Minute}
+	isKept := func(i int) bool {
+		w, err := db.Begin(ctx, "s", keelwright.WorkInfo{})
+		check(t, err)
+		defer w.Discard()
+		_, taken, err := w.Claim(ctx, keelwright.ClaimKey{byte(i)}, nil)
+		check(t, err)
+		return taken
+	}
+	parts := []keelwright.Part{part(1), part(2)}
+	for i, retention := range retentions {
+		w, err := db.Begin(ctx, "s", keelwright.WorkInfo{KeyRetention: retention})
+		check(t, err)
+		_, _, err = w.Claim(ctx, keelwright.ClaimKey{byte(i)}, nil)
+		check(t, errors.Join(err, w.Prepare(ctx, keelwright.Request{Part: parts[i]}), db.Sync(ctx)))
+	}
+	db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)
+	check(t, errors.Join(db.Commit(ctx, parts[0]), db.Commit(ctx, parts[1])))
+	for age := time.Minute; age < 30*time.Minute; age += time.Minute {
+		check(t, db.flush())
+		db.age.since = time.Now().Add(-time.Minute)
+		check(t, db.ExpireClaims(steps.Retentions{Cluster: time.Minute, Keys: retentions[0]}.Attach(ctx)))
+		for i, retention := range retentions {
+			if kept := isKept(i); !kept && age <= retention || kept && age > retention+3*time.Minute {
+				t.Fatalf("after %v, whether a key is kept whose retention is %v is %t", age, retention, kept)
+			}
+		}
+	}
 }

@@ -298,7 +298,12 @@ func (t slotTx) Claims(_ context.Context, after, last []byte) ([]shard.Row, erro
 }
 
 func (t slotTx) PutClaims(ctx context.Context, claims []shard.Row) error {
-	return t.each(ctx, len(claims), func(tx *Tx, i int) error { return tx.putKept(string(claims[i].Key), claims[i].Value) })
+	return t.each(ctx, len(claims), func(tx *Tx, i int) error {
+		return tx.withRow(keptService, string(claims[i].Key), exclusive, func(c *claim) error {
+			c.keep(claims[i].Value)
+			return nil
+		})
+	})
 }
 
 // scan returns a page of a service's committed rows from a key on, up to the last if there is one, and the key at which to go on.

@@ -146,7 +146,7 @@ func (db *DB) apply(tx *Tx) {
 			s.value = c.value
 		}
 		if c.kept() {
-			s.count = db.age.row.count
+			s.count = db.age.row.count + c.delta
 		}
 		db.rows.set(c.row, s)
 		db.pending.note(c.row)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -36,17 +37,18 @@ type Tx struct {
 
 // A change is what a Tx has done. Its memory is used again for later parts. That of the Tx is not, since a handler may have kept it.
 type change struct {
-	part     keelwright.Part
-	priority uint64
-	claims   []*claim
-	entries  [][]byte // for the ledger
-	record   []byte   // as logged
-	register keelwright.Register
-	saved    bool         // a checkpoint lists it as held
-	reusable bool         // no method of its Tx can run any more
-	update   bool         // it is an Update
-	local    bool         // and of a shard's rows, though that may not be served yet
-	slots    []shard.Slot // that it may use, if the store is a shard
+	part         keelwright.Part
+	priority     uint64
+	claims       []*claim
+	entries      [][]byte // for the ledger
+	record       []byte   // as logged
+	register     keelwright.Register
+	keyRetention time.Duration // of work
+	saved        bool          // a checkpoint lists it as held
+	reusable     bool          // no method of its Tx can run any more
+	update       bool          // it is an Update
+	local        bool          // and of a shard's rows, though that may not be served yet
+	slots        []shard.Slot  // that it may use, if the store is a shard
 
 	// Most parts have one claim, at most one entry and a short record, and then need no other memory.
 	firstClaim  claim

@@ -21,7 +21,7 @@ func (db *DB) Begin(ctx context.Context, service string, info keelwright.WorkInf
 	if err := errors.Join(db.err(), db.awaitRoom(ctx)); err != nil {
 		return nil, err
 	}
-	return &work{db: db, change: &change{part: keelwright.Part{Service: service}, priority: info.Priority}}, nil
+	return &work{db: db, change: &change{part: keelwright.Part{Service: service}, priority: info.Priority, keyRetention: info.KeyRetention}}, nil
 }
 
 // use lets f call the methods of the Tx.

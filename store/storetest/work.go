@@ -160,6 +160,21 @@ var workCases = []testCase{
 		t.must(t.store.(keelwright.WorkStore).ExpireClaims(t.Context(), time.Hour))
 		t.wantKept(1, []byte("value"))
 	}},
+	{"another service's shorter retention drops no claim", func(t *trial) {
+		store := t.store.(keelwright.WorkStore)
+		w, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{Name: [16]byte{1}, Client: "storetest", KeyRetention: time.Hour})
+		t.must(err)
+		t.claim(w, 1, "value", nil)
+		t.must(w.Prepare(t.Context(), request(first, "")))
+		t.sync()
+		t.crash()
+		t.commit(first)
+		for range 4 {
+			t.must(t.store.(keelwright.WorkStore).ExpireClaims(t.Context(), 0))
+			t.sync()
+		}
+		t.wantKept(1, []byte("value"))
+	}},
 }
 
 func stepRequest(key string) keelwright.Request {

@@ -91,8 +91,11 @@ func anotherReplicaFinishesWork(ctx context.Context, t *testing.T, db *Database,
 func claimsExpire(ctx context.Context, t *testing.T, db *Database, one, other keelwright.WorkStore) {
 	const retention = 300 * time.Millisecond
 	claim := func(n byte) keelwright.Part {
-		work, req := beginWork(t, one, n, "desk"), Request(uint32(n), "")
-		_, _, err := work.Claim(ctx, keelwright.ClaimKey{n}, nil)
+		// The third has a retention of its own.
+		work, err := one.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{n}, Client: "desk", KeyRetention: time.Duration(n/3) * retention})
+		Check(t, err)
+		req := Request(uint32(n), "")
+		_, _, err = work.Claim(ctx, keelwright.ClaimKey{n}, nil)
 		Check(t, errors.Join(err, work.Prepare(ctx, req)))
 		return req.Part
 	}
@@ -102,7 +105,7 @@ func claimsExpire(ctx context.Context, t *testing.T, db *Database, one, other ke
 	time.Sleep(retention)
 	held := claim(2)
 	committed := time.Now()
-	Check(t, one.Commit(ctx, first))
+	Check(t, errors.Join(one.Commit(ctx, first), one.Commit(ctx, claim(3))))
 	Eventually(t, "the claim expires", func() bool {
 		Check(t, errors.Join(one.ExpireClaims(ctx, retention), other.ExpireClaims(ctx, retention)))
 		return db.Number(`SELECT COUNT(*) FROM keelwright_claim`) == 0

@@ -186,7 +186,7 @@ func (t SlotTx) Claims(ctx context.Context, after, last []byte) (claims []shard.
 }
 
 func (t SlotTx) PutClaims(ctx context.Context, claims []shard.Row) error {
-	_, err := t.Query(ctx, fmt.Sprintf(t.SlotStatements.Put, t.rows(claims, "NULL")))
+	_, err := t.Query(ctx, fmt.Sprintf(t.SlotStatements.Put, t.rows(claims, cmp.Or(Undated(t.Session.KeyRetention), "NULL"))))
 	return err
 }
 

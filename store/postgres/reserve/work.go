@@ -27,8 +27,9 @@ const claimLease = keelwright.Lease + time.Second
 // work collects what its calls need, and reserves it when it is prepared. Until then only its claims are in the database,
 // each as a row of keelwright_locks under the work's name.
 type work struct {
-	store *Store
-	name  keelwright.Part // random
+	store        *Store
+	name         keelwright.Part // random
+	keyRetention time.Duration
 
 	mu      sync.Mutex
 	hold    *Hold // nil once the work has ended
@@ -37,7 +38,7 @@ type work struct {
 
 // Begin implements [keelwright.WorkStore].
 func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
-	w := &work{store: s, name: keelwright.Part{Service: service}, hold: newHold(s.program, service), claimed: info.Joined}
+	w := &work{store: s, name: keelwright.Part{Service: service}, hold: newHold(s.program, service), claimed: info.Joined, keyRetention: info.KeyRetention}
 	rand.Read(w.name.Tx[:])
 	if !info.Joined {
 		return w, nil
@@ -92,8 +93,12 @@ func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte)
 	if o.answer.Is == isCommitted {
 		return o.answer.Value, true, nil
 	}
+	numbers := []int64{lockOf(&key)}
+	if stamp, ok := sqlwork.Undated(w.keyRetention).(int64); ok {
+		numbers = append(numbers, stamp)
+	}
 	return nil, false, w.while(func() {
-		w.hold.add(keepDeclaration, []int64{lockOf(&key)}, []any{hex.EncodeToString(key[:]), hex.EncodeToString(value), hex.EncodeToString(sqlstore.Key(w.name))})
+		w.hold.add(keepDeclaration, numbers, []any{hex.EncodeToString(key[:]), hex.EncodeToString(value), hex.EncodeToString(sqlstore.Key(w.name))})
 	})
 }
 
@@ -138,7 +143,7 @@ func (w *work) release() {
 }
 
 var claimStatements = sqlwork.ClaimStatements{
-	Stamp:  `UPDATE keelwright_claim SET stamp = %s WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp IS NULL LIMIT %d))`,
+	Stamp:  `UPDATE keelwright_claim SET stamp = %[1]s WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE %[3]s LIMIT %[2]d))`,
 	Delete: `DELETE FROM keelwright_claim WHERE k = ANY (ARRAY(SELECT k FROM keelwright_claim WHERE stamp < %d LIMIT %d))`,
 }
 
