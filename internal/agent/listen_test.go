@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 func TestNoPortIsOpenWithoutTLS(t *testing.T) {
@@ -76,5 +78,46 @@ func TestMutualTLSAdmitsOnlyTheGivenCA(t *testing.T) {
 			}
 		}
 		transport.CloseIdleConnections()
+	}
+}
+
+// Linux gives each of these names a socket with no file, and so with no mode to keep other users out.
+func TestASocketAlwaysHasAFileToGuardIt(t *testing.T) {
+	for _, address := range []string{"unix:", "unix:@keelwright-test", "unix:\x00keelwright-test"} {
+		ln, err := Listen(address, nil)
+		if err == nil {
+			ln.Close()
+		}
+		_, calling := NewService(address)
+		for what, err := range map[string]error{"listening on": err, "calling": calling} {
+			if err == nil || !strings.Contains(err.Error(), "path in the file system") {
+				t.Errorf("%s %q: %v", what, address, err)
+			}
+		}
+	}
+}
+
+// The CA that an operator has at hand is the cluster's, and a service may not submit.
+func TestNoCredentialOfAClusterCanCallTheAgent(t *testing.T) {
+	t.Chdir(t.TempDir())
+	own, friend, ca := selfSigned(t, "agent"), selfSigned(t, "friend"), must(pki.GenerateCA())
+	bundle := append(must(os.ReadFile("friend")), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: ca.Cert.Raw})...)
+	if err := os.WriteFile("callers", bundle, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ln := must(Listen("127.0.0.1:0", must(MutualTLS("agent", "agent", "callers"))))
+	go ServeAPI(t.Context(), ln, nil, slog.New(slog.DiscardHandler))
+	roots := x509.NewCertPool()
+	roots.AddCert(own.Leaf)
+	yard := must(ca.Issue("test", pki.Identity{Role: pki.RoleService, Name: "yard", Services: []string{"yard"}}, 0))
+	for name, cert := range map[string]tls.Certificate{"friend": friend, "yard": yard} {
+		transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{cert}}}
+		resp, err := (&http.Client{Transport: transport}).Get("https://" + ln.Addr().String())
+		if err == nil {
+			resp.Body.Close()
+		}
+		if (err == nil) != (name == "friend") {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

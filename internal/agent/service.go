@@ -36,7 +36,9 @@ func NewService(address string) (*Service, error) {
 		Timeout:       callTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
-	if path, ok := strings.CutPrefix(address, unixPrefix); ok {
+	if path, isUnix, err := socketPath(address); err != nil {
+		return nil, err
+	} else if isUnix {
 		s.base = "http://localhost"
 		s.dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", path)
