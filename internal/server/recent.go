@@ -59,7 +59,7 @@ func (s *server) describe(e history.Entry) admin.Decided {
 	}
 	// A coordinator has a reason ready in case it aborts, which says nothing of a commit.
 	if e.Why != (protocol.Why{}) && (e.Outcome == protocol.Aborted || e.Client != "") {
-		d.Cause, d.Service, d.Reason = e.Why.Cause.String(), printable.String(e.Why.Service), printable.String(e.Why.Reason)
+		d.Cause, d.Service, d.Reason = e.Why.Cause.String(), printable.String(e.Why.Service), printable.String(e.Why.Public().Reason)
 	}
 	return d
 }

@@ -12,6 +12,7 @@ import (
 type codec struct {
 	buf      []byte
 	reading  bool
+	saving   bool // what is written goes to disk
 	failed   bool
 	names    map[string]interned
 	lastName string

@@ -38,6 +38,13 @@ type Encoder struct{ c codec }
 // Add appends a message to the envelope.
 func (e *Encoder) Add(m protocol.Message) { e.c.encode(m) }
 
+// AddRecord is Add for a message that goes to disk. It keeps only what is [protocol.Why.Public] of each explanation.
+func (e *Encoder) AddRecord(m protocol.Message) {
+	e.c.saving = true
+	e.Add(m)
+	e.c.saving = false
+}
+
 // Len is the size of the messages added so far.
 func (e *Encoder) Len() int { return len(e.c.buf) }
 
