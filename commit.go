@@ -1,6 +1,7 @@
 package keelwright
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,7 +19,7 @@ const noticeableWait = 5 * time.Millisecond
 // same work a few more times, each as a new transaction. It never does so after [ErrUnknown].
 func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 	own, err := copyOps(ops)
-	if err != nil {
+	if err = cmp.Or(err, checkOutside(ctx)); err != nil {
 		return ID{}, err
 	}
 	if c.conn.Full() { // before the id is made, which is most of a refusal's cost
@@ -78,7 +79,7 @@ func (c *Client) commitOnce(ctx context.Context, ops []protocol.Op, try uint8, a
 	}
 	t.isTry = true
 	began := time.Now()
-	err = c.Submit(ctx, t)
+	err = c.submitTraced(ctx, t)
 	c.conn.Turns.End(turn, endingOf(err))
 	return t, time.Since(began), err
 }

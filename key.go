@@ -1,9 +1,14 @@
 package keelwright
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/pki"
@@ -17,10 +22,15 @@ import (
 // MaxKeyBytes is the size of the longest idempotency key.
 const MaxKeyBytes = 256
 
+// ErrKeyReused means that [Client.Exec] has applied nothing, because its [Key] has committed with other services or payloads.
+// It comes in an [UnknownError], since any other error says that the key is free. Trying again will not help.
+var ErrKeyReused = errors.New("the key has committed with another request")
+
 // Key gives the work an idempotency key, which is claimed in one service's store as part of the
 // transaction. Within that service's [WithKeyRetention] at most one try with that key commits, whichever
 // process or client makes it. Every other applies nothing, and returns the first one's [Result].
 // A client of another name gets [ErrUnknown] in place of that, unless the service has [WithSharedKeys].
+// A repeat of [Client.Exec] must have the same services and payloads, or it gets [ErrKeyReused].
 //
 // A try that aborts leaves no claim. An error other than [ErrUnknown] means that no earlier try with
 // the key has committed or can, even one whose client has crashed. After ErrUnknown, try again with the key.
@@ -80,10 +90,50 @@ func (c *Client) askAboutKey(ctx context.Context, service, key string, slot shar
 	}
 }
 
-func readKept(kept []byte) (commit, error) {
+// requestValue names the value in a key's record that has the digest of Exec's request. No service can have that name.
+const requestValue = ":request"
+
+// digestOf is the same for the same operations, in any order and at whichever shards.
+func digestOf(ops []protocol.Op) []byte {
+	each := make([]string, len(ops))
+	for i, op := range ops {
+		each[i] = fmt.Sprintf("%s %x", shard.Service(op.Service), sha256.Sum256(op.Payload))
+	}
+	slices.Sort(each)
+	sum := sha256.Sum256([]byte(strings.Join(each, " ")))
+	return sum[:16]
+}
+
+// valuesToKeep returns the values for the key's record. Exec has no others, since each of its services keeps its own result.
+func (p *plan) valuesToKeep(results map[string][]byte) map[string][]byte {
+	if p.request == nil {
+		return results
+	}
+	return map[string][]byte{requestValue: p.request}
+}
+
+// differsFrom reports whether a key's record is plainly of another request. One with no digest shows only its services.
+func (p *plan) differsFrom(record steps.Record, request []byte) bool {
+	if p.request != nil && request != nil {
+		return !bytes.Equal(p.request, request)
+	}
+	return slices.ContainsFunc(p.ops, func(op protocol.Op) bool {
+		return !slices.ContainsFunc(record.Services, func(name string) bool { return shard.Service(name) == shard.Service(op.Service) })
+	})
+}
+
+func (p *plan) readKept(kept []byte) (commit, error) {
 	id, record, err := steps.DecodeKept(kept)
 	if err != nil {
 		return commit{}, &UnknownError{Err: fmt.Errorf("what is kept under the key cannot be read: %w", err)}
+	}
+	var request []byte
+	if record.Whole > 0 {
+		request = record.Values[requestValue]
+		delete(record.Values, requestValue)
+	}
+	if p.differsFrom(record, request) {
+		return commit{}, &UnknownError{Err: fmt.Errorf("%w, in transaction %s", ErrKeyReused, ID(id.Bytes()))}
 	}
 	return commit{Result: Result{id.Bytes(), record.Values, true}, services: record.Services, whole: record.Whole}, nil
 }

@@ -106,7 +106,9 @@ type UnknownError struct {
 }
 
 func (e *UnknownError) Error() string {
-	if e.ID == (ID{}) {
+	if errors.Is(e.Err, ErrKeyReused) {
+		return fmt.Sprintf("nothing of this request was applied, since %v: give each request a key of its own, and repeat it with the same payloads", e.Err)
+	} else if e.ID == (ID{}) {
 		return fmt.Sprintf("an earlier try with this key may have committed (%v): try again with the same key", e.Err)
 	}
 	return fmt.Sprintf("transaction %s may have committed (%v): look it up before repeating the work", e.ID, e.Err)

@@ -121,7 +121,7 @@ func (c *Client) learn(why protocol.Why) (redirect shard.Redirect, ok bool) {
 // shards, since nothing showed which slot that record belongs to. It stays at the first shard until it expires.
 func (c *Client) recall(ctx context.Context, p *plan, kept []byte) (commit, error) {
 	if len(kept) > 0 {
-		return readKept(kept)
+		return p.readKept(kept)
 	}
 	reply, err := c.askAboutKey(ctx, shard.Service(p.keyService), p.key, shard.Earlier)
 	switch {
@@ -131,7 +131,7 @@ func (c *Client) recall(ctx context.Context, p *plan, kept []byte) (commit, erro
 	case !reply.Found:
 		err = fmt.Errorf("it did, longer ago than the retention, and %w", ErrExpired)
 	default:
-		return readKept(reply.Value)
+		return p.readKept(reply.Value)
 	}
 	return commit{}, &UnknownError{Err: err}
 }

@@ -3,6 +3,8 @@ package sdk
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -15,9 +17,14 @@ type place struct {
 	refuse  func() error
 	mayRead bool // there, in a read-only database transaction
 
-	// runs is set in an ordinary request. It counts the functions of Run that the request is executing.
-	runs    *atomic.Int32
-	outside bool // it has been marked so since, and those do not concern it
+	runs    *runs // set in an ordinary request
+	outside bool  // it has been marked so since, and those do not concern it
+}
+
+// runs are the tries whose functions one request is executing.
+type runs struct {
+	mu    sync.Mutex
+	fails []*func(error)
 }
 
 type placeKey struct{}
@@ -25,6 +32,12 @@ type placeKey struct{}
 func placeOf(ctx context.Context) (p place, ok bool) {
 	p, ok = ctx.Value(placeKey{}).(place)
 	return p, ok
+}
+
+// HasPlace reports whether a context says what it is for.
+func HasPlace(ctx context.Context) bool {
+	_, ok := placeOf(ctx)
+	return ok
 }
 
 // MarkOutside marks a context whose work is meant to commit by itself.
@@ -44,7 +57,7 @@ func MarkRequest(ctx context.Context) context.Context {
 	if p, _ := placeOf(ctx); p.refuse != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, placeKey{}, place{runs: new(atomic.Int32)})
+	return context.WithValue(ctx, placeKey{}, place{runs: new(runs)})
 }
 
 // MarkUnjoined marks a context that belongs to a transaction and cannot join it. Each use calls refuse.
@@ -58,7 +71,7 @@ func markPrepare(ctx context.Context) context.Context {
 
 // CheckRun returns an error if Run may have been called by a request that [EnterRun] would not find.
 func CheckRun(ctx context.Context) error {
-	if _, ok := placeOf(ctx); !ok && servesRequests.Load() {
+	if !HasPlace(ctx) && servesRequests.Load() {
 		return errRunHasNoPlace
 	}
 	return nil
@@ -76,22 +89,45 @@ func MarkTestClient(ctx context.Context) context.Context {
 func IsTestClient(ctx context.Context) bool { return ctx.Value(testClientKey{}) != nil }
 
 // EnterRun notes that the function of Run is executing. Until leave is called, the context of the request
-// that called Run is refused, since the function could use that by mistake for its own.
-func EnterRun(ctx context.Context) (leave func()) {
+// that called Run is refused, since the function could use that by mistake for its own. A refusal also calls fail,
+// or a function that ignored it would commit without that work.
+func EnterRun(ctx context.Context, fail func(error)) (leave func()) {
 	p, _ := placeOf(ctx)
 	if p.runs == nil {
 		return func() {}
 	}
-	p.runs.Add(1)
-	return func() { p.runs.Add(-1) }
+	r, entry := p.runs, new(fail)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fails = append(r.fails, entry)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.fails = slices.DeleteFunc(r.fails, func(f *func(error)) bool { return f == entry })
+	}
 }
 
-// Unjoined returns an error if a context belongs to a transaction and cannot join it.
+// BesideRun returns an error if a context is that of a request in the middle of Run, and fails each of its tries.
+func BesideRun(ctx context.Context) (err error) {
+	p, _ := placeOf(ctx)
+	if p.outside || p.runs == nil {
+		return nil
+	}
+	p.runs.mu.Lock()
+	defer p.runs.mu.Unlock()
+	for _, fail := range p.runs.fails {
+		err = errBesideRun
+		(*fail)(err)
+	}
+	return err
+}
+
+// Unjoined returns an error if a context belongs to a transaction, or may have been taken for one's, and cannot join it.
 func Unjoined(ctx context.Context) error {
 	if p, _ := placeOf(ctx); p.refuse != nil {
 		return p.refuse()
 	}
-	return nil
+	return BesideRun(ctx)
 }
 
 // OnlyReads reports whether a context that [CheckOutside] refuses may still read.
@@ -102,11 +138,8 @@ func OnlyReads(ctx context.Context) bool {
 
 // CheckOutside returns an error unless a statement or a call with this context is meant to commit by itself.
 func CheckOutside(ctx context.Context) error {
-	switch p, ok := placeOf(ctx); {
-	case !ok:
+	if !HasPlace(ctx) {
 		return errNoPlace
-	case !p.outside && p.runs != nil && p.runs.Load() > 0:
-		return errBesideRun
 	}
 	return Unjoined(ctx)
 }

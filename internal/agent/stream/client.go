@@ -62,7 +62,11 @@ func (c *connection) restrain(ctx context.Context, r *Request) *Message {
 	if full, ok := p.enter(services...); !ok && r.Key == nil {
 		return &Message{Error: turnedAway(r, full, errRestrained(full).Error())}
 	} else if !ok { // an earlier try may have committed
-		return resultOf(c.Client.Run(keelwright.Outside(ctx), func(context.Context) error { return errRestrained(full) }, optionsOf(r)...))
+		m := resultOf(c.Client.Run(keelwright.Outside(ctx), func(context.Context) error { return errRestrained(full) }, optionsOf(r)...))
+		if m.Repeated && r.Op == "exec" { // only Exec can tell whether that was the same request
+			return c.carryOut(ctx, r, p)
+		}
+		return m
 	}
 	m := c.carryOut(ctx, r, p)
 	switch e := m.Error; {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
+	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
 // An application that is killed while it writes leaves half a line.
@@ -41,5 +42,14 @@ func TestNoLineOfALibraryReachesTheLog(t *testing.T) {
 				t.Errorf("the log has %q", &log)
 			}
 		})
+	}
+}
+
+// With a key, any other kind of error says that no try has committed.
+func TestAMistakeInAKeyedRequestDoesNotSayThatTheKeyIsFree(t *testing.T) {
+	socket, _ := serve(t, keelwrighttest.New(t))
+	r := greet(t, socket)
+	for mistake, words := range map[string]string{`"timeoutMs":600001`: "at most 600000", `"readYourWrite":true`: `"readYourWrite"`} {
+		r.wantError(r.ask(`{"id":2,"op":"run","key":{"service":"yard","key":"order-1"},%s}`, mistake), stream.Unknown, words)
 	}
 }

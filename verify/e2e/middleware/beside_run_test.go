@@ -1,0 +1,91 @@
+package middleware_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/embedded"
+)
+
+// The function of Run uses its request's context in place of its own, and ignores the error.
+func TestNothingCommitsByARequestsContextInTheMiddleOfRun(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	yard := must(embedded.Open(t.TempDir(), func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error { return tx.Add("taken", 1) }))
+	t.Cleanup(func() { check(yard.Close()) })
+	w.cluster.Serve(yard, "yard")
+	const insert = `INSERT INTO orders (text) VALUES ('stray')`
+	take := keelwright.Op{Service: "yard"}
+	step := func(ctx context.Context) error { return second(keelwright.Step(ctx, "yard", nil)) }
+	slips := map[string]func(context.Context, *sql.DB, *sql.Tx) error{
+		"a statement":         func(ctx context.Context, db *sql.DB, _ *sql.Tx) error { return second(db.ExecContext(ctx, insert)) },
+		"an open Tx":          func(ctx context.Context, _ *sql.DB, tx *sql.Tx) error { return second(tx.ExecContext(ctx, insert)) },
+		"a Tx and no context": func(_ context.Context, _ *sql.DB, tx *sql.Tx) error { return second(tx.Exec(insert)) },
+		"Commit":              func(ctx context.Context, _ *sql.DB, _ *sql.Tx) error { return second(w.client.Commit(ctx, take)) },
+		"Run":                 func(ctx context.Context, _ *sql.DB, _ *sql.Tx) error { return second(w.client.Run(ctx, step)) },
+		"Exec": func(ctx context.Context, _ *sql.DB, _ *sql.Tx) error {
+			return second(w.client.Exec(ctx, []keelwright.Op{take}))
+		},
+		"Submit": func(ctx context.Context, _ *sql.DB, _ *sql.Tx) error {
+			return w.client.Submit(ctx, must(w.client.Begin(ctx, take)))
+		},
+		"Update": func(ctx context.Context, _ *sql.DB, _ *sql.Tx) error {
+			return yard.Update(ctx, "yard", func(tx *embedded.Tx) error { return tx.Add("taken", 1) })
+		},
+	}
+	desk := w.start("desk", 1, func(request context.Context, db *sql.DB, name string) error {
+		tx := must(db.BeginTx(request, nil))
+		defer tx.Rollback()
+		var refusal error
+		_, err := w.client.Run(request, func(context.Context) error { refusal = slips[name](request, db, tx); return nil })
+		if !errors.Is(refusal, keelwright.ErrInvalid) || !errors.Is(err, keelwright.ErrAborted) {
+			t.Errorf("%s in the middle of Run gave %v, and Run gave %v", name, refusal, err)
+		}
+		if err := slips[name](request, db, tx); err != nil {
+			t.Errorf("%s after Run: %v", name, err)
+		}
+		meant := keelwright.Outside(request)
+		apart := must(db.BeginTx(meant, nil))
+		defer apart.Rollback()
+		if _, err := w.client.Run(request, func(context.Context) error { return slips[name](meant, db, apart) }); err != nil {
+			t.Errorf("%s that says it is outside: %v", name, err)
+		}
+		return nil
+	})
+	for name := range slips {
+		check(desk.call(outside, name))
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+// With a key, every error but ErrUnknown says that no try has committed.
+func TestNoMistakeOfACallerMakesACommittedKeyLookFree(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	billing := w.start("billing", 1, record)
+	client := must(keelwright.Dial(t.Context(), w.cluster.ClientProfile("kiosk")))
+	defer client.Close()
+	charge := func(ctx context.Context) error { return billing.call(ctx, "tea") }
+	first := must(client.Run(outside, charge, keelwright.Key("billing", "used")))
+	ended, end := context.WithCancel(outside)
+	end()
+	for name, try := range map[string]func(keelwright.TxOption) (keelwright.Result, error){
+		"a bare context":   func(key keelwright.TxOption) (keelwright.Result, error) { return client.Run(t.Context(), charge, key) },
+		"an ended context": func(key keelwright.TxOption) (keelwright.Result, error) { return client.Run(ended, charge, key) },
+		"no function":      func(key keelwright.TxOption) (keelwright.Result, error) { return client.Run(outside, nil, key) },
+		"no operations":    func(key keelwright.TxOption) (keelwright.Result, error) { return client.Exec(outside, nil, key) },
+		"a nested Run": func(key keelwright.TxOption) (result keelwright.Result, err error) {
+			_, _ = client.Run(outside, func(ctx context.Context) error { result, err = client.Run(ctx, charge, key); return nil })
+			return result, err
+		},
+	} {
+		if result, err := try(keelwright.Key("billing", "used")); !errors.Is(err, keelwright.ErrUnknown) && (err != nil || result.ID != first.ID) {
+			t.Errorf("with %s, a committed key gives %+v, %v", name, result, err)
+		}
+		if _, err := try(keelwright.Key("billing", "free")); err == nil {
+			t.Errorf("with %s, a free key gives no error", name)
+		}
+	}
+}
