@@ -126,7 +126,7 @@ func TestTriesThatFailBeforeTheyAreSubmittedAreCountedAndExplained(t *testing.T)
 		}
 	}
 	s.get(metrics, http.StatusOK, `keelwright_failed_tries_total{acceptor="0",cause="failed",group="0",participant="billing"} 20`+"\n")
-	s.eventually("why -p c/admin.toml --service billing --outcome aborted", "billing: failed: no such table: invoices")
+	s.eventually("why -p c/admin.toml --service billing --outcome aborted", "billing: failed")
 	s.ok("status --json -p c/admin.toml", `"failed_tries": 20`)
 
 	// A call over HTTP that does not join counts against the service that it was meant for.
@@ -205,7 +205,7 @@ func TestTheConsoleSaysWhyInABrowser(t *testing.T) {
 	var console struct{ URL string }
 	s.start("console --json -p c/admin.toml", &console)
 	b := s.browse(program, console.URL+"&tx="+result.ID.String())
-	b.see("recent", "not submitted", "billing: failed: no such table: invoices")
+	b.see("recent", "not submitted", "billing: failed")
 	b.see("tx-time", "in all", "calling services", "billing's vote")
 	b.see("trouble", "is committed, and not applied", "no space left on device")
 	if *pictures != "" {

@@ -3,6 +3,7 @@ package sdk_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ func TestOnlyItsServiceCanSayThatAKeyIsFree(t *testing.T) {
 	charge := keelwright.Op{Service: "billing", Payload: []byte("account")}
 	first := must(book(cluster.Client(), charge))
 
-	if again, err := book(cluster.Client(), charge, charge); err != nil || again.ID != first.ID || !again.Repeated {
+	if again, err := book(cluster.Client(), charge, charge); !errors.Is(err, keelwright.ErrUnknown) || !strings.Contains(err.Error(), first.ID.String()) {
 		t.Errorf("a repeat with a mistake in its operations gave %+v, %v", again, err)
 	}
 	if _, err := book(cluster.Dial(cluster.ClientProfile("stranger", "yard")), charge); !errors.Is(err, keelwright.ErrUnknown) {

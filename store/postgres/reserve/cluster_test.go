@@ -44,13 +44,17 @@ func TestAClientBooksThroughACluster(t *testing.T) {
 	h.wantNumber(freeOnAurora, 9)
 
 	for try := range 2 {
-		result, err := client.Exec(ctx, ops(3+try, 2, 1), keelwright.Key("billing", "order 7"), keelwright.ReadYourWrites())
+		result, err := client.Exec(ctx, ops(3, 2, 1), keelwright.Key("billing", "order 7"), keelwright.ReadYourWrites())
 		if h.ok(err); result.Repeated != (try == 1) || string(result.Values["vessel"]) != "booked by vessel" {
 			t.Fatalf("try %d with one key gave %+v", try, result)
 		}
 		settle()
 		h.wantNumber(freeOnAurora, 7)
 	}
+	_, err = client.Exec(ctx, ops(4, 2, 1), keelwright.Key("billing", "order 7"), keelwright.ReadYourWrites())
+	h.want(err, keelwright.ErrKeyReused, "another request")
+	settle()
+	h.wantNumber(freeOnAurora, 7)
 
 	_, err = client.Run(ctx, func(ctx context.Context) error {
 		_, err1 := keelwright.Step(ctx, "vessel", request(20, aurora(3)).Payload)

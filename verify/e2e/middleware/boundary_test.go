@@ -154,7 +154,8 @@ func TestACallerIsNeverOutsideByAccident(t *testing.T) {
 				}
 				return billing.call(keelwright.Outside(request), "meant")
 			})
-			return errors.Join(err, record(request, db, "after"))
+			w.wantError(err, keelwright.ErrAborted, "in the middle of Run")
+			return record(request, db, "after")
 		})
 		check(desk.call(outside, ""))
 		w.want(desk, ":after")

@@ -96,8 +96,12 @@ func TestAKeyCommitsOnceThoughItsTriesAreForDifferentShards(t *testing.T) {
 	deposit := customerIn(true) + "/once"
 	first, other := b.deposit(b.dial("desk"), deposit), b.dial("desk")
 	again := must(patiently(func() (keelwright.Result, error) {
-		return other.Exec(b.ctx(), []keelwright.Op{op(customerIn(false) + "/twice")}, keelwright.Key(service, deposit))
+		return other.Exec(b.ctx(), []keelwright.Op{op(deposit)}, keelwright.Key(service, deposit))
 	}))
+	_, err := other.Exec(b.ctx(), []keelwright.Op{op(customerIn(false) + "/twice")}, keelwright.Key(service, deposit))
+	if !errors.Is(err, keelwright.ErrKeyReused) || !strings.Contains(err.Error(), first.ID.String()) {
+		t.Errorf("got %+v, and then for another shard %v", first, err)
+	}
 	if !again.Repeated || again.ID != first.ID {
 		t.Errorf("got %+v, and then %+v", first, again)
 	}
