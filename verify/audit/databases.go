@@ -17,6 +17,7 @@ import (
 	_ "github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/redolog"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"
 )
@@ -133,6 +134,12 @@ func (r *rig) startServer(service string, d database) {
 }
 
 func (r *rig) startServerIn(name, dir string, d database, options ...string) {
+	if d.driver == "mysql" && !r.MySQL {
+		mended, err := redolog.Mend(dir + "/data")
+		if must(err); mended {
+			r.record.add(event{Kind: reached, Text: "MariaDB redo logs whose end marker was put back", Count: 1})
+		}
+	}
 	r.servers = append(r.servers, r.spawnTool(name, false, dir, append(d.serve(dir), options...)))
 	db := d.connect(dir)
 	defer db.Close()

@@ -13,12 +13,14 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/dev/redolog"
 	"github.com/keelwright/keelwright/internal/dev/subprocess"
 )
 
@@ -37,6 +39,10 @@ const (
 // A Server is one installation, through all its lives. It is for one goroutine at a time.
 type Server struct {
 	Address
+	// Unmended has MariaDB restart on its log just as a crash left it, and so now and then lose committed data. It is off
+	// so that tests do not fail for that; see package redolog. Turn it on to show the fault, which is journal/bugs/sql-1001.
+	Unmended bool
+
 	owner    owner
 	process  *subprocess.Process // nil while it is down
 	settings []string
@@ -106,6 +112,13 @@ func (s *Server) command(args []string) (*exec.Cmd, error) {
 // Start starts a server that is down, with any further settings, and returns once it
 // has recovered and accepts connections.
 func (s *Server) Start(settings ...string) error {
+	if s.Kind == MariaDB && !s.Unmended {
+		if mended, err := redolog.Mend(s.DataDir()); err != nil {
+			return err
+		} else if mended {
+			log.Printf("localdb: put back the end marker of MariaDB's redo log in %s (sql-1001)", s.DataDir())
+		}
+	}
 	cmd, err := s.command(s.daemon(slices.Concat(s.settings, settings)))
 	if err != nil {
 		return err
@@ -149,6 +162,9 @@ func (a Address) Open(database string) (*sql.DB, error) {
 
 // PID returns the process id of a server that is up.
 func (s *Server) PID() int { return s.process.PID() }
+
+// DataDir is where the server keeps its files.
+func (s *Server) DataDir() string { return s.data() }
 
 // LogPath is where all of the server's lives write their log.
 func (s *Server) LogPath() string { return filepath.Join(s.Dir, "log") }
