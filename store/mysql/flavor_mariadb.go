@@ -74,7 +74,19 @@ func signalIf(condition string) string {
 	return `IF ` + condition + ` THEN SIGNAL SQLSTATE '45000'; END IF`
 }
 
+// An operator accepts errCrashRisk by making an empty database of this name. The risk is the server's, and so is the word: it covers every
+// service and replica at once, with no restart, and a standby inherits it.
+const riskAccepted = "keelwright_crash_risk_accepted"
+
+// errCrashRisk does not stop [Open], since parts that are already held must still get their outcomes.
+// No setting and no tested release is free of the fault; see journal/bugs/sql-1001-mariadb-replays-stale-redo.md.
+var errCrashRisk = needs("no new work is taken, since a crash of MariaDB can lose or double committed rows. "+
+	"Use MySQL 8.4 or PostgreSQL, or read docs/guides/mariadb.md and accept the risk", "CREATE DATABASE IF NOT EXISTS "+riskAccepted+";")
+
 func requireOfMariaDB(r *surveyor) (grants []string) {
+	if !r.succeeds(`SELECT 1 FROM information_schema.schemata WHERE schema_name = '` + riskAccepted + `'`) {
+		r.risk = errCrashRisk
+	}
 	if !r.holds(`@@global.enforce_storage_engine = 'InnoDB'`) {
 		r.refuse(allowsOtherEngines, setGlobal("enforce_storage_engine = InnoDB"))
 	}

@@ -77,6 +77,37 @@ func TestOneRefusalHasAllTheLinesToPaste(t *testing.T) {
 	db.WantTotal(1)
 }
 
+func TestMariaDBTakesNoNewWorkUntilItsOperatorAcceptsTheRiskOfACrash(t *testing.T) {
+	onlyMariaDB(t, "such fault")
+	const accept = "CREATE DATABASE IF NOT EXISTS keelwright_crash_risk_accepted;"
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
+	running, held, next := open(t, db.DSN, count), sqltest.Request(1, "a"), sqltest.Request(2, "b")
+	wantRefused := func(store *mysql.Store) {
+		t.Helper()
+		_, err := holdAny(t, store, 5) // as a step
+		for _, err := range []error{err, store.Prepare(ctx, next)} {
+			if text := fmt.Sprint(err); !strings.Contains(text, accept) || !strings.Contains(text, "MySQL 8.4") {
+				t.Fatalf("new work got %v, want a refusal that says what to do", err)
+			}
+		}
+	}
+	sqltest.Check(t, running.Prepare(ctx, held))
+	db.Do(`DROP DATABASE keelwright_crash_risk_accepted`) // which a test's server comes with
+	wantRefused(running)
+	sqltest.Check(t, running.Close())
+
+	started := open(t, asUser(db, "clerk", requiredGrants(db)...), count)
+	wantRefused(started)
+	sqltest.WantRecoveryBeside(t, started, held.Part)
+	sqltest.Check(t, started.Prepare(ctx, held)) // a repeat must not turn its vote into a no
+	sqltest.Eventually(t, "the held part commits", func() bool { return started.Commit(ctx, held.Part) == nil })
+	db.WantTotal(1)
+
+	db.Do(accept)
+	sqltest.Check(t, errors.Join(started.Prepare(ctx, next), started.Commit(ctx, next.Part)))
+	db.WantTotal(2)
+}
+
 // The server leaves out in silence what a user may not see.
 func TestEachGrantIsRequiredAndMayComeFromARole(t *testing.T) {
 	db := showingLocks(t).Database(t)

@@ -23,12 +23,16 @@ type survey struct {
 	partial bool              // a migration had locked some table
 
 	unfit   error             // why no part may be prepared
+	risk    error             // likewise, but it does not stop [Open]; see errCrashRisk
 	fragile map[string]string // by quoted name, the tables that a prepared transaction would spoil, and how
 	code    code
 
 	judged      sync.Map // see judge
 	judgedBytes atomic.Int64
 }
+
+// refusal is the answer to all new work, or nil.
+func (s *survey) refusal() error { return errors.Join(s.unfit, s.risk) }
 
 // A version changes when a statement begins that could change a survey, and when a setting does.
 type version struct {

@@ -85,6 +85,9 @@ func (r *rig) startDatabase(service string, d database) {
 		"CREATE TABLE stock (k varchar(16) PRIMARY KEY, n int)",
 		"CREATE TABLE ledger (tx text, payload varchar(128))", // no key, so that a second entry would show
 	}
+	if d.driver == "mysql" && !r.MySQL {
+		statements = append(statements, "CREATE DATABASE keelwright_crash_risk_accepted")
+	}
 	if semiSynchronous { // whose standby finds rows by their keys
 		statements = append(statements, "ALTER TABLE ledger ADD n bigint INVISIBLE AUTO_INCREMENT PRIMARY KEY")
 	}

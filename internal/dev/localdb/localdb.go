@@ -73,6 +73,9 @@ func (s *Server) create(installer func(Address) []string) (*Server, error) {
 	if err = s.install(installer(s.Address)); err == nil {
 		err = s.Start()
 	}
+	if err == nil && s.Kind == MariaDB { // without this, a store takes no work on it
+		err = s.do(`SET STATEMENT sql_log_bin = 0 FOR CREATE DATABASE keelwright_crash_risk_accepted`)
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
