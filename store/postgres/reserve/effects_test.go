@@ -376,7 +376,7 @@ func TestItNeverOversells(t *testing.T) {
 	}
 	var direct int64
 	for range 30 {
-		result, err := h.Exec(adjusting + `UPDATE vessels SET free = free - 1 WHERE name = 'borealis' AND free > 0`)
+		result, err := h.Exec(adding(-1) + `UPDATE vessels SET free = free - 1 WHERE name = 'borealis' AND free > 0`)
 		h.ok(err)
 		n, err := result.RowsAffected()
 		h.ok(err)

@@ -151,6 +151,11 @@ func TestAHeldRowKeepsItsKeyWhenItsEnumIsMadeAgain(t *testing.T) {
 // adjusting comes before a statement of the application's that changes a counter.
 const adjusting = `SET LOCAL keelwright.adjusting = on; `
 
+// adding is the same for a row that a part may have taken from.
+func adding(n int) string {
+	return fmt.Sprintf(`%sSET LOCAL keelwright.difference = %d; `, adjusting, n)
+}
+
 // An ORM reads a row, changes one field, and saves them all.
 func TestWritingBackACounterLosesNoReservation(t *testing.T) {
 	h := newHarbor(t)
@@ -163,9 +168,26 @@ func TestWritingBackACounterLosesNoReservation(t *testing.T) {
 		_, err := h.Exec(statement)
 		h.want(err, errFailed, "SET LOCAL keelwright.adjusting = on")
 	}
-	h.Do(adjusting + `UPDATE vessels SET free = free + 5 WHERE name = 'aurora'`)
+	h.Do(adding(5) + `UPDATE vessels SET free = free + 5 WHERE name = 'aurora'`)
 	h.ok(h.abort(1))
 	h.wantNumber(freeOnAurora, 15)
+}
+
+// Aurora had 10 slots when the writer read it, and a part has since taken them all.
+func TestNoAdjustmentOverwritesACounterThatAPartHasTakenFrom(t *testing.T) {
+	const replica, addsTwo = `SET LOCAL session_replication_role = replica; `, `SET LOCAL keelwright.difference = 2; `
+	set := func(to string) string { return `UPDATE vessels SET free = ` + to + ` WHERE name = 'aurora'` }
+	h := newHarbor(t)
+	h.ok(h.prepare(1, aurora(10)))
+	for _, statement := range []string{adjusting + set(`12`), replica + set(`12`), adjusting + addsTwo + set(`12`), replica + addsTwo + set(`12`),
+		adjusting + set(`free * 100`), adjusting + `SET LOCAL keelwright.difference = two; ` + set(`12`)} {
+		h.want(h.try(statement), errFailed, "keelwright.difference")
+	}
+	h.Do(adjusting+addsTwo+set(`free + 2`), adding(-1)+set(`1`),
+		adjusting+`UPDATE vessels SET free = 7 WHERE name = 'borealis'`)
+	h.ok(h.abort(1))
+	h.wantNumber(freeOnAurora, 11)
+	h.Do(adjusting + set(`free * 100`))
 }
 
 func TestACountersPartitionIsGuardedToo(t *testing.T) {

@@ -56,7 +56,10 @@ func TestAHeldRowStaysInPlaceUntilItsOutcome(t *testing.T) {
 				_, err = h.Exec(`SET LOCAL session_replication_role = replica; ` + change)
 				h.want(err, errFailed, pinned)
 			}
-			h.Do(adjusting + `UPDATE quays SET id = id; UPDATE quays SET id = '4' WHERE id = '2'; DELETE FROM quays WHERE id = '4'`) // the control
+			if _, err := h.Exec(`UPDATE quays SET id = id`); (err != nil) != (c.declared == quays) {
+				t.Errorf("an update that keeps the key got %v, and only a claim refuses it", err)
+			}
+			h.Do(adjusting + `UPDATE quays SET id = '4' WHERE id = '2'; DELETE FROM quays WHERE id = '4'`) // the control
 			h.ok(h.abort(1))
 			h.wantNumber(`SELECT coalesce(sum(n), 0) FROM quays`, before)
 			h.Do(adjusting + replaceQuay + `; TRUNCATE quays`)
@@ -233,8 +236,8 @@ func TestAGuardThatCannotCompareKeysKeepsEveryRowWhileOneIsHeld(t *testing.T) {
 			h.Do(quayTable)
 			h.serve(claimQuay, quays)
 			h.ok(h.send(1, "1"))
-			h.Do(c.rename, `UPDATE `+c.table+` SET n = 8`)
-			changes := []string{`UPDATE ` + c.table + ` SET ` + c.key + ` = 3`, `DELETE FROM ` + c.table, `TRUNCATE ` + c.table}
+			h.Do(c.rename)
+			changes := []string{`UPDATE ` + c.table + ` SET n = 8`, `UPDATE ` + c.table + ` SET ` + c.key + ` = 3`, `DELETE FROM ` + c.table, `TRUNCATE ` + c.table}
 			for _, change := range changes {
 				_, err := h.Exec(change)
 				h.want(err, errFailed, pinned)
@@ -254,7 +257,7 @@ func TestCommittedPartsDoNotHoldARowAgainstEachOther(t *testing.T) {
 	h.Do(quayTable, `INSERT INTO quays VALUES (1, 3)`)
 	h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 1, id); hold.Run(retire, id) }, quayRoom, retire)
 	h.ok(h.send(1, "1"), h.send(2, "1"))
-	h.Do(adjusting + `UPDATE quays SET n = n - 1`)
+	h.Do(adding(-1) + `UPDATE quays SET n = n - 1`)
 	h.want(h.commit(1), keelwright.ErrConflict, pinned) // the other may yet abort
 	h.ok(h.commit(2), h.commit(1))
 	h.wantNumber(`SELECT count(*) FROM quays`, 0)
@@ -266,7 +269,7 @@ func TestACommitThatWaitsKeepsItsRowFromTheApplication(t *testing.T) {
 	h.Do(quayTable, `INSERT INTO quays VALUES (1, 3)`)
 	h.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 1, id); hold.Run(retire, id) }, quayRoom, retire)
 	h.ok(h.send(1, "1"), h.send(2, "1"))
-	h.Do(adjusting + `UPDATE quays SET n = n - 1`)
+	h.Do(adding(-1) + `UPDATE quays SET n = n - 1`)
 	h.want(h.commit(1), keelwright.ErrConflict, pinned)
 	h.ok(h.abort(2))
 	_, err := h.Exec(adjusting + replaceQuay)

@@ -661,6 +661,10 @@ func TestAnotherReleasesClaimIsSeenThroughPartitionsAndNewerKeys(t *testing.T) {
 			h.serve(func(hold *reserve.Hold, _ string) { hold.Claim(voyages, 1, 10) }, voyages)
 			h.ok(h.send(1, ""))
 			h.store = older
+			h.want(h.send(3, ""), conflict, heldNow)
+			// The claim's guard has refused that. An earlier release's would not have.
+			h.Do(`DO $$ BEGIN EXECUTE (SELECT 'DROP FUNCTION ' || string_agg(proname, ', ') || ' CASCADE' FROM pg_proc
+				WHERE pronamespace = current_schema()::regnamespace AND prorettype = 'trigger'::regtype AND prosrc ~ 'claim others'); END $$`)
 			h.want(h.send(2, ""), conflict, "has claimed")
 		})
 	}
@@ -746,7 +750,7 @@ func TestTheGuardsLeaveTheApplicationItsOtherWrites(t *testing.T) {
 	h.actAsClerk("ALL ON keelwright_locks", slots, berths, bookings, charge)
 	h.ok(h.prepare(1, aurora(1)))
 	h.Do(`SET LOCAL ROLE clerk_` + h.Name() + `; INSERT INTO bookings VALUES ('other', 'aurora', 1); UPDATE bookings SET slots = 2;
-		` + adjusting + `UPDATE vessels SET free = free + 1; DELETE FROM vessels WHERE name = 'borealis'`)
+		` + adding(1) + `UPDATE vessels SET free = free + 1; DELETE FROM vessels WHERE name = 'borealis'`)
 	h.ok(h.commit(1))
 	h.Do(`ALTER TABLE bookings RENAME ref TO code`, `ALTER TABLE bookings ALTER code TYPE text`, `ALTER TABLE vessels ALTER name TYPE varchar(30)`,
 		`INSERT INTO bookings VALUES ('later', 'aurora', 1)`)
