@@ -5,7 +5,8 @@ package reserve
 // The column goes down when a part is reserved, and goes up again if the part aborts. So it always shows
 // what can still be sold, and to write back a value that was read earlier would lose reservations.
 // So a trigger refuses any other change to the column or to the row's key, unless its transaction has run
-// SET LOCAL keelwright.adjusting = on. That is the writer's word that it only adds or subtracts.
+// SET LOCAL keelwright.adjusting = on. While a part has taken from the row, the writer must also state what
+// it adds, as with SET LOCAL keelwright.difference = 20, and the trigger refuses any other change.
 type Counter struct {
 	Table  string   // as it would be written in SQL, with or without a schema
 	Column string   // of an integer or numeric type
@@ -16,8 +17,8 @@ type Counter struct {
 // A Unique is a table in which [Hold.Claim] inserts a row if its key is free, such as a berth on a day.
 //
 // The row is inserted when the part is reserved, and deleted if the part aborts. So the table's own
-// unique index also keeps out those who write to it directly. While it is held, another part whose
-// row has a foreign key to it, or that takes from it, gets [keelwright.ErrConflict].
+// unique index also keeps out those who write to it directly. While it is held, another part that
+// changes it, takes from it or refers to it by a foreign key gets [keelwright.ErrConflict], and any other writer gets lock_not_available.
 type Unique struct {
 	Table   string
 	Key     []string // the columns of a primary key or a unique index

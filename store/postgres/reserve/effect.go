@@ -61,6 +61,14 @@ func (e *effect) Table() string  { return e.table.sql }
 func (e *effect) Rows() string   { return e.table.only }
 func (e *effect) Rewrites() bool { return e.table.rewrites }
 
+// KeyNames are the columns of a claim's key.
+func (e *effect) KeyNames() []string { return e.undoneBy }
+
+// MayNeedClaim reports whether the store has a claim that the effect's rows could refer to.
+func (e *effect) MayNeedClaim() bool {
+	return slices.ContainsFunc(e.Adders, func(adder *effect) bool { return adder.Kind == "claim" })
+}
+
 // Sensitive reports whether the session's settings could change what a use means.
 func (e *effect) Sensitive() bool {
 	return e.Custom != nil || slices.ContainsFunc(e.params, func(c column) bool { return !c.plain })
@@ -376,6 +384,10 @@ func (r *Rows) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	if unlocked := cmp.Or(t.irregular, e.lockKeys(t, r.Columns)); unlocked != "" {
 		return nil, fmt.Errorf("two held parts could have rows of %s that collide in %s, and then the second could not commit: "+
 			"declare it as a Unique, whose rows are inserted before the vote", t.name, unlocked)
+	}
+	if i := slices.IndexFunc(t.foreign, func(key foreignKey) bool { return key.HasPeriod }); i >= 0 {
+		return nil, fmt.Errorf("the foreign key %s of %s has a PERIOD, so no guard could keep the parents of a held row: "+
+			"declare it as a Unique, whose rows are inserted before the vote", t.foreign[i].Name, t.name)
 	}
 	return e, t.checkInsert(r.Columns)
 }

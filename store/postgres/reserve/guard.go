@@ -11,7 +11,7 @@ import (
 
 // A row of [Rows] is in no table while its part is held, so the server would let the application take its key or delete
 // its parent, and the commit would then fail. Guards have the server refuse those. Another keeps in place each row that a part has claimed or taken from.
-// The last refuses a write to a [Counter] unless the writer has said that it only adds or subtracts. They are in guards.sql.
+// The last refuses a write to a [Counter] unless the writer has said that it only adds or subtracts. They are in guards.sql and referrers.sql.
 
 // A guard is named for its definition, so that each release has those that it needs, and shares those that are the same.
 type guard struct {
@@ -82,6 +82,9 @@ func guardEffects(schema, searchPath string, effects []*effect) (all []*guard, _
 // NextStep separates the steps of the source.
 func (g *guard) NextStep() string { return "-- next step of " + g.Name }
 
+// HasReferrers reports whether the guard also covers the tables that refer to its own.
+func (g *guard) HasReferrers() bool { return g.IsPin && g.Effect.Kind == "claim" }
+
 // ParentColumns lists the columns that the foreign key leads to.
 func (g *guard) ParentColumns() string {
 	var quoted []string
@@ -92,13 +95,17 @@ func (g *guard) ParentColumns() string {
 }
 
 // install makes the guard, unless it is in place. That waits for all who are writing to the application's table, and
-// makes later ones wait, so it gives up soon. Each step is one message, and so one transaction.
+// makes later ones wait, so it gives up soon. Each step is one message, and so one transaction. It may ask to be run again.
 func (g *guard) install(ctx context.Context, conn *pgx.Conn) error {
 	for step := range strings.SplitSeq(g.source, g.NextStep()) {
-		_, err := conn.Exec(ctx, fmt.Sprintf("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; %s; SET LOCAL lock_timeout = %d; DO $do_%[3]s$ BEGIN %[4]s END $do_%[3]s$",
-			excludeReplicas, batchLimit.Milliseconds(), g.Name, step))
-		if err != nil {
-			return fmt.Errorf("guarding what is held of %s (call Migrate as its owner, while no long transaction writes to it or to its parents): %w", g.Effect.Label, err)
+		for again := true; again; {
+			results, err := conn.PgConn().Exec(ctx, fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED; %s; SET LOCAL lock_timeout = %d;
+				DO $do_%[3]s$ BEGIN %[4]s END $do_%[3]s$; SELECT WHERE current_setting('keelwright.again', true) = 'on'`,
+				excludeReplicas, batchLimit.Milliseconds(), g.Name, step)).ReadAll()
+			if err != nil {
+				return fmt.Errorf("guarding what is held of %s (call Migrate as its owner, while no long transaction writes to it, to its parents or to its children): %w", g.Effect.Label, err)
+			}
+			again = results[len(results)-1].CommandTag.RowsAffected() > 0
 		}
 	}
 	return nil

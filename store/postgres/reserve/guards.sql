@@ -37,7 +37,8 @@ END ${{.Name}}$;
 {{- else if .IsPin}}
 {{/*
 An outcome finds its row by the key. So while a part has claimed a row or taken from it, nobody else may delete the row or change its key,
-in a batch or outside. No other row can then have that key.
+in a batch or outside. No other row can then have that key. An abort deletes a claimed row, so nobody else may change that at all, or refer to it (referrers.sql).
+A write to a counter that a part has taken from must make the difference that its writer has stated, which a stale value does not.
 
 The guard asks the log, so it needs no hash, and knows of any release's parts. A batch writes the row and the log together. So whoever has
 changed the row sees that the part is held, at any isolation level. TRUNCATE alone removes rows that its snapshot does not show.
@@ -58,25 +59,37 @@ BEGIN
 	END IF;
 	-- The regclass has the session plan this again when the table is altered.
 	IF {{literal .Table}}::regclass IS NOT NULL AND TG_OP = 'UPDATE'{{range .Key}} AND NEW.{{.Column}} = OLD.{{.Column}}{{end}} THEN
-		RETURN NULL;
+		{{- if eq .Kind "claim"}}
+		IF EXISTS ({{template "other holders" .}} AND {{template "may yet abort"}}) THEN
+			{{template "refuse change" .}};
+		END IF;
+		{{- else}}
+		IF current_setting('keelwright.batch_of', true) <> '' THEN -- no part can come between a batch's read and its write
+			RETURN NULL;
+		ELSIF current_setting('keelwright.difference', true) <> '' THEN
+			IF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}} AND (NEW.{{.Column}}::numeric - OLD.{{.Column}}
+				= substring(current_setting('keelwright.difference') FROM '^[-+]?[0-9]*[.]?[0-9]+$')::numeric) IS NOT TRUE THEN
+				RAISE serialization_failure USING MESSAGE = format('the write would not change %s by %s, as keelwright.difference says, and could lose reservations: '
+					'add to the column or subtract from it in one statement', {{literal .Label}}, current_setting('keelwright.difference'));
+			END IF;
+		ELSIF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}} OR {{template "adjusting"}} IN ('on', 'true') THEN
+			IF EXISTS ({{template "other holders" .}}) THEN
+				RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, and the write could lose that reservation: ' ||
+					'state what it adds, as with SET LOCAL keelwright.difference = 20, or try again once that transaction has ended';
+			END IF;
+		END IF;
+		{{- end}}
 	ELSIF TG_OP = 'TRUNCATE' AND current_setting('transaction_isolation') <> 'read committed' THEN
 		RAISE object_in_use USING MESSAGE = 'Keelwright may hold rows of ' || {{literal .Label}} || ' that this snapshot does not show: run TRUNCATE at READ COMMITTED';
-	ELSIF EXISTS (SELECT FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w,
-			(SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
-		WHERE {{literal .Table}}::regclass IS NOT NULL AND encode(uses.part, 'hex') IS DISTINCT FROM current_setting('keelwright.part', true)
-		{{- if eq .Kind "take"}}
-		AND NOT EXISTS (SELECT FROM keelwright_locks l
-			WHERE current_setting('keelwright.step', true) = 'confirm' AND l.key = {{template "key of commit" "uses.part"}} AND l.part = uses.part OFFSET 0)
-		{{- end}}
-		AND CASE WHEN TG_OP = 'TRUNCATE' OR {{template "matches" .}} THEN NOT {{template "has another origin" .}} END) THEN
+	ELSIF EXISTS ({{template "other holders" .}}{{if eq .Kind "take"}} AND NOT (current_setting('keelwright.step', true) = 'confirm' AND {{template "has committed"}}) IS TRUE{{end}}) THEN
 		{{template "refuse change" .}};
 	END IF;
 	RETURN NULL;
 EXCEPTION WHEN undefined_table OR undefined_column OR undefined_function OR undefined_object OR data_exception THEN
 	-- The table or its key has been renamed or changed, and may be changed back. So any row counts as held while one is, unless the
 	-- table has been rewritten, and any unique key as the effect's. At other times such a guard must not stop the application.
-	IF to_regclass('keelwright_held') IS NULL OR TG_OP = 'UPDATE' AND NOT EXISTS (SELECT FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey)
-		WHERE i.indrelid = TG_RELID AND i.indisunique AND to_jsonb(NEW) -> a.attname::text <> to_jsonb(OLD) -> a.attname::text) THEN
+	IF to_regclass('keelwright_held') IS NULL{{if eq .Kind "take"}} OR TG_OP = 'UPDATE' AND NOT EXISTS (SELECT FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey)
+		WHERE i.indrelid = TG_RELID AND i.indisunique AND to_jsonb(NEW) -> a.attname::text <> to_jsonb(OLD) -> a.attname::text){{end}} THEN
 		RETURN NULL;
 	ELSIF EXISTS (SELECT FROM {{template "held uses" .}}, string_to_array({{template "origin" .}}, ' ') AS saved
 		WHERE saved[2] = TG_RELID::text AND (TG_OP = 'TRUNCATE' OR saved[5] = pg_relation_filenode(TG_RELID)::text)) THEN
@@ -85,6 +98,7 @@ EXCEPTION WHEN undefined_table OR undefined_column OR undefined_function OR unde
 	RETURN NULL;
 	{{- end}}
 END ${{.Name}}$;
+{{if .HasReferrers}}{{template "referrers' function" .}}{{end}}
 
 {{template "triggers" .}}
 
@@ -106,6 +120,7 @@ BEGIN
 		RAISE insufficient_privilege USING MESSAGE = format('the guard runs as the role that made it: run GRANT SELECT ON %s TO %s', array_to_string(needed, ', '), maker);
 	END IF;
 END;
+{{if .HasReferrers}}{{.NextStep}}{{template "guard a referrer" .}}{{end}}
 
 {{- else if .Keys}}
 {{/*
@@ -179,7 +194,22 @@ END IF;
 
 {{- define "refuse change" -}}
 RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, ' ||
-	'so it cannot be deleted or given another key: try again once that has ended'
+	'so it cannot be {{if eq .Kind "claim"}}changed or referred to, and cannot be {{end}}deleted or given another key: try again once that has ended'
+{{- end}}
+
+{{/* A query for the uses by which other parts hold the row OLD. More conditions can follow. */}}
+{{- define "other holders" -}}
+SELECT FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w, (SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
+	WHERE {{literal .Table}}::regclass IS NOT NULL AND {{template "is another part"}}
+	AND CASE WHEN TG_OP = 'TRUNCATE' OR {{template "matches" .}} THEN NOT {{template "has another origin" .}} END
+{{- end}}
+{{- define "is another part"}}encode(uses.part, 'hex') IS DISTINCT FROM current_setting('keelwright.part', true){{end}}
+{{- define "has committed"}}EXISTS (SELECT FROM keelwright_locks l WHERE l.key = {{template "key of commit" "uses.part"}} AND l.part = uses.part OFFSET 0){{end}}
+
+{{/* A claim that has committed keeps no outcome waiting, or two could wait for each other. The trial of all held parts together is undone. */}}
+{{- define "may yet abort" -}}
+CASE WHEN current_setting('keelwright.step', true) IN ('confirm', 'cancel') THEN NOT {{template "has committed"}}
+	ELSE current_setting('keelwright.step', true) IS DISTINCT FROM 'beside' END
 {{- end}}
 
 {{/* This ends the IF in which the guard's function is made. */}}
@@ -204,10 +234,11 @@ END;
 {{- if .IsPin -}}
 WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.changing', true) = {{literal .Effect.Scope}}) IS NOT TRUE)
 {{- else -}}
-WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND lower(coalesce(current_setting('keelwright.adjusting', true), '')) NOT IN ('on', 'true'))
+WHEN (coalesce(current_setting('keelwright.batch_of', true), '') = '' AND {{template "adjusting"}} NOT IN ('on', 'true'))
 {{- end}}
 EXECUTE FUNCTION {{.Schema}}.{{.Name}}()
 {{- end}}
+{{- define "adjusting"}}lower(coalesce(current_setting('keelwright.adjusting', true), '')){{end}}
 {{- define "maker"}}(SELECT proowner FROM pg_proc WHERE pronamespace = {{literal .Schema}}::regnamespace AND proname = '{{.Name}}'){{end}}
 {{- define "referring"}}{{range $i, $v := .From}}{{if $i}}, {{end}}k{{$i}}{{end}}{{end}}
 {{- define "foreign key"}}SELECT FROM pg_constraint WHERE connamespace = {{literal .Schema}}::regnamespace AND conname = '{{.Name}}'{{end}}

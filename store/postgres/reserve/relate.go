@@ -81,7 +81,7 @@ func (e *effect) relateTo(adder *effect) {
 		}
 		switch {
 		case adder.Kind == "insert" && e.Kind == "claim": // rows are claimed before any is tried
-		case e.table.rewrites:
+		case e.table.rewrites || key.Unusual:
 			e.loose = append(e.loose, key.Name)
 		case slices.ContainsFunc(key.From, e.leavesNull):
 		case adder.Kind == "claim" && len(r.Values) > 0:

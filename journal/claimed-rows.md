@@ -1,0 +1,24 @@
+# Keeping others off a row that is only claimed
+
+**Problem.** A `Claim` inserts its row before the vote, and its abort deletes it. Whatever others had built on the row went with it, or stopped the abort: [sql-1011](bugs/sql-1011-a-commit-vanished-with-a-claim.md), [sql-1012](bugs/sql-1012-an-abort-deleted-committed-rows.md) and [outside-1003](bugs/outside-1003-a-period-within-a-claim.md).
+
+**Until its outcome, nobody else may change the row or refer to it.** The row's own guard refuses every update. Nothing on a parent runs when a child refers to it, so references needed more.
+
+| option | verdict |
+| --- | --- |
+| Have the abort wait while there are children | Nothing is lost, but the part stays held until somebody deletes a committed row. |
+| Refuse a `Unique` that any foreign key leads to | Safe, but an order could have no lines. |
+| A trigger for each key, written at `Open` | It goes out of date when a column is renamed or a key is added. |
+| **A trigger on each table that refers, which reads its keys from the catalog** | Chosen (`referrers.sql`). |
+
+Four things were not as they first seemed.
+
+- A deferred key can find a parent that was claimed after the child was written. Such a table gets a second trigger, which waits for the commit.
+- At `REPEATABLE READ` the server looks for a partitioned parent outside the snapshot, and the log in the snapshot knows nothing of it. The guard refuses a parent that the snapshot does not show.
+- Row security can hide the claimed row from the guard. It then compares only the claim's key.
+- At first, a foreign key that was newer than `Open` stopped every claim until `Migrate` ran. That made an ordinary migration an outage, so a batch now makes the trigger if its role may.
+
+The store's own inserts skip the trigger and are checked together, since the trigger reads the held parts once for each row.
+
+**What is left.** The replica role skips this trigger, as it skips the foreign key. A table has no guard between the making of its key and the next claim or `Migrate`, so that change of schema needs a pause like any other.
+A transaction that runs `SET CONSTRAINTS ALL IMMEDIATE`, and then defers one key by name, is checked only as it writes the child.

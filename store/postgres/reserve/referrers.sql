@@ -1,0 +1,107 @@
+{{/*
+The part of a claim's guard (guards.sql) that keeps others from referring to a claimed row. The abort would delete what refers to it, or fail.
+
+Each table with a foreign key to the claims has a trigger. It runs after the server's own check, whose name sorts first, and which has found the
+parent and locked it. A batch writes the row and the log together, so the trigger then sees whether that parent is held. A key that can be
+deferred has a second trigger, which waits for the commit. They read the keys from the catalog, so they also cover the table's later ones.
+*/}}
+
+{{define "referrers' function"}}
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_ref() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
+#variable_conflict use_variable
+DECLARE
+	any_held boolean;
+	one record;
+	ok boolean;
+BEGIN
+	{{- with .Effect}}
+	any_held := EXISTS (SELECT FROM {{template "held uses" .}} WHERE {{template "is another part"}});
+	IF NOT any_held AND current_setting('transaction_isolation') = 'read committed' THEN
+		RETURN NULL;
+	END IF;
+	FOR one IN SELECT con.confrelid::regclass AS parent, {{template "refers" "true"}} AS equal,
+			{{template "refers" (printf "t.attname = ANY (%s)" (literals .KeyNames))}} AS equal_in_key,
+			(SELECT relkind = 'p' FROM pg_class WHERE oid = con.confrelid) AND (NOT con.condeferrable OR TG_ARGV[0] = 'deferred') AS checked_in_partitions,
+			(SELECT string_agg(format('ours.%I', attname), ', ') FROM pg_attribute WHERE attrelid = con.conrelid AND attnum = ANY (con.conkey)) AS referring
+		FROM pg_constraint con WHERE con.conrelid = TG_RELID AND con.contype = 'f' AND coalesce(pg_partition_root(con.confrelid), con.confrelid) = {{.Root}}
+		AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = con.conparentid AND whole.conrelid = con.conrelid)
+	LOOP
+		-- The server looks for a partitioned parent outside the snapshot. The log in the snapshot says nothing of a newer row.
+		IF one.checked_in_partitions AND current_setting('transaction_isolation') <> 'read committed' THEN
+			EXECUTE format('SELECT num_nulls(%s) > 0 OR EXISTS (SELECT FROM %s AS theirs WHERE %s FOR KEY SHARE) FROM (SELECT ($1).*) AS ours', one.referring, one.parent, one.equal)
+			INTO ok USING NEW;
+			IF NOT ok THEN
+				RAISE serialization_failure USING MESSAGE = format('%s refers to a row of %s that is newer than this snapshot, and may be held by a Keelwright transaction: try again',
+					TG_TABLE_NAME, one.parent);
+			END IF;
+		END IF;
+		CONTINUE WHEN NOT any_held;
+		-- If row security may hide the claimed row, only its key is known, and any other column counts as equal.
+		EXECUTE ${{$.Name}}_$SELECT NOT EXISTS (SELECT FROM (SELECT ($1).*) AS ours, {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}} OFFSET 0) AS w
+			WHERE {{template "is another part"}} AND {{template "may yet abort"}} AND EXISTS (SELECT FROM ${{$.Name}}_$ || CASE WHEN row_security_active({{literal .Table}}::regclass)
+			THEN ${{$.Name}}_$(SELECT {{range $i, $v := .Key}}{{if $i}}, {{end}}w.k{{$i}} AS {{.Column}}{{end}}) AS theirs WHERE ${{$.Name}}_$ || coalesce(one.equal_in_key, 'true')
+			ELSE ${{$.Name}}_$(SELECT t.* FROM {{.Rows}} t WHERE {{template "matches" .}}) AS theirs WHERE ${{$.Name}}_$ || one.equal END || '))'
+		INTO ok USING NEW;
+		IF NOT ok THEN
+			{{template "refuse reference" .}};
+		END IF;
+	END LOOP;
+	RETURN NULL;
+EXCEPTION WHEN undefined_table OR undefined_column OR undefined_function OR undefined_object OR data_exception THEN
+	IF any_held THEN -- as for the row itself, after its table or its key has been renamed
+		{{template "refuse reference" .}};
+	END IF;
+	RETURN NULL;
+	{{- end}}
+END ${{.Name}}$;
+{{end}}
+
+{{define "refuse reference" -}}
+RAISE lock_not_available USING MESSAGE = TG_TABLE_NAME || ' needs a row of ' || {{literal .Label}} || ' that is held by another Keelwright transaction just now: try again once that has ended'
+{{- end}}
+
+{{/* A query for the tables that lack one of those triggers, and whether that is the deferred one. Its data is the claim. A condition on the trigger g, and a parenthesis, must follow. */}}
+{{define "unguarded referrers" -}}
+SELECT con.conrelid::regclass AS referrer, late FROM (SELECT con.conrelid, con.condeferrable {{.Referrers}} OFFSET 0) AS con, LATERAL (VALUES (false), (con.condeferrable)) AS timing (late)
+	WHERE NOT starts_with((SELECT relname FROM pg_class WHERE oid = con.conrelid), 'keelwright_guard_')
+	AND NOT EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = con.conrelid AND starts_with(g.tgname, '{{.Pin.Name}}_ref') AND g.tginitdeferred = late AND
+{{- end}}
+
+{{/* This makes one trigger, and says so, for the step to be repeated. */}}
+{{define "guard a referrer"}}
+DECLARE
+	one record;
+BEGIN
+	FOR one IN {{template "unguarded referrers" .Effect}} true) LIMIT 1 LOOP
+		{{- template "referrer's trigger" .}}
+		PERFORM set_config('keelwright.again', 'on', true);
+	END LOOP;
+END;
+{{end}}
+
+{{/*
+The name has the table's OID, so that one guarded table can become a partition of another.
+The trigger leaves out the store's own statements, whose rows a batch checks all at once.
+*/}}
+{{define "referrer's trigger"}}
+		IF NOT has_table_privilege(one.referrer, 'TRIGGER') THEN
+			RAISE insufficient_privilege USING MESSAGE = format('%s has no guard, and could refer to a row of %s that is only claimed: call Migrate as the owner of both, '
+				'or run GRANT TRIGGER ON %1$s TO %3$I', one.referrer, {{literal .Effect.Label}}, current_user);
+		END IF;
+		EXECUTE format(CASE WHEN one.late THEN 'CREATE CONSTRAINT TRIGGER %s_late AFTER INSERT OR UPDATE ON %s INITIALLY DEFERRED'
+			ELSE 'CREATE OR REPLACE TRIGGER %s AFTER INSERT OR UPDATE ON %s' END, '{{.Name}}_ref' || one.referrer::oid, one.referrer) || ${{.Name}}$ FOR EACH ROW
+			WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.changing', true) <> '') IS NOT TRUE)
+			EXECUTE FUNCTION {{.Schema}}.{{.Name}}_ref ${{.Name}}$ || CASE WHEN one.late THEN '(deferred)' ELSE '()' END;
+{{- end}}
+
+{{/* A batch guards a table whose foreign key is newer than Open. The claim's insert keeps out any further key until the batch has ended. */}}
+{{define "claim guard referrers"}}
+	IF EXISTS ({{template "unguarded referrers" .}} g.tgenabled IN ('O', 'A') OFFSET 0)) THEN
+		FOR one IN {{template "unguarded referrers" .}} true) GROUP BY 1, 2 LOOP
+			{{- template "referrer's trigger" .Pin}}
+		END LOOP;
+		FOR one IN {{template "unguarded referrers" .}} g.tgenabled IN ('O', 'A')) LOOP
+			RAISE data_exception USING MESSAGE = one.referrer || ' refers to ' || {{literal .Label}} || ', and its guard is disabled, so nothing was reserved: enable its triggers';
+		END LOOP;
+	END IF;
+{{end}}

@@ -1,0 +1,40 @@
+package reserve
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// These find the application's code that may make a setting, for settings.sql. To find some that makes none costs only time.
+
+// MakesSetting matches text that calls set_config, or has a statement that begins with SET or RESET, perhaps in a string.
+func (templateData) MakesSetting() string {
+	return `set_config|update\s+(pg_catalog\.)?pg_settings|(^|[;'$]|\W"|\m(begin|then|else|loop)\M)(\s|--[^\n]*\n|/\*([^*]|\*+[^*/])*\*+/)*(re)?set\M`
+}
+
+// NamesSetting matches the name of a custom setting that text makes.
+func (templateData) NamesSetting() string {
+	return `(?:set_config\s*\(\s*'+|\mset\s+(?:session\s+)?"?)(\w+(?:\.\w+)+)`
+}
+
+// StoresSetting matches a call of set_config in an expression, as the server stores it.
+func (templateData) StoresSetting() string { return `:funcid 2078 ` }
+
+// anyExpressionSets reports whether a view, a default or the like calls set_config itself. Those are too long for each batch to read.
+func anyExpressionSets(ctx context.Context, conn *pgx.Conn) (sets bool, err error) {
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM (SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
+		UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy UNION ALL SELECT adbin::text FROM pg_attrdef
+		UNION ALL SELECT conbin::text FROM pg_constraint UNION ALL SELECT tgqual::text FROM pg_trigger) AS code (tree) WHERE tree ~ $1)`,
+		templateData{}.StoresSetting()).Scan(&sets)
+	return sets, err
+}
+
+// CallsRoutines is a condition that holds if the table has row security, or a default or a check that calls set_config or a routine of the application's.
+func (e *effect) CallsRoutines() string {
+	return fmt.Sprintf(`EXISTS (SELECT FROM %s AS tree WHERE (SELECT relrowsecurity FROM pg_class c WHERE c.oid = tree.relid)
+		OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = tree.relid AND adbin::text ~ %[2]s OFFSET 0)
+		OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = tree.relid AND conbin::text ~ %[2]s OFFSET 0))`,
+		treeOf(e.regclass()), literal(templateData{}.StoresSetting()+`|:funcid \d{5}`))
+}

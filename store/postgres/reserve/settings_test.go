@@ -1,0 +1,74 @@
+package reserve_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
+)
+
+// A charge names its clerk in a setting, which a default reads. A fee has no clerk.
+func TestAPartsSettingReachesNoOtherPart(t *testing.T) {
+	t.Run("installed", func(t *testing.T) { aPartsSettingReachesNoOtherPart(t, dialect.Apart(t)) })
+	t.Run("18", func(t *testing.T) { aPartsSettingReachesNoOtherPart(t, dialect.OfVersion(t, "18")) })
+}
+
+func aPartsSettingReachesNoOtherPart(t *testing.T, dialect *sqltest.Dialect) {
+	const local, read = `set_config('app.clerk', 'alice', true)`, `current_setting('app.clerk', true)`
+	entries := &reserve.Rows{Table: "entries", Columns: []string{"kind"}}
+	routine := func(body string) string {
+		return `CREATE FUNCTION sign() RETURNS void LANGUAGE plpgsql AS $$ BEGIN ` + body + `; END $$`
+	}
+	for name, c := range map[string]struct{ schema, statement, clerk string }{
+		"a statement":         {``, `SELECT ` + local, read},
+		"a routine":           {routine("-- who it was\n SET LOCAL app.clerk = alice"), `SELECT sign()`, read},
+		"a stored body":       {`CREATE FUNCTION sign() RETURNS text RETURN ` + local, `SELECT sign()`, read},
+		"for the session":     {routine(`SET app.clerk = alice`), `SELECT sign()`, read},
+		"a built name":        {routine(`EXECUTE format('SET LOCAL app.%s = alice', reverse('krelc'))`), `SELECT sign()`, read},
+		"one of the server's": {routine(`SET application_name = alice`), `SELECT sign()`, `current_setting('application_name')`},
+		"a role":              {`CREATE ROLE alice SUPERUSER;` + routine(`SET LOCAL ROLE alice`), `SELECT sign()`, `current_user`},
+		"a default":           {`ALTER TABLE tickets ADD signed text DEFAULT ` + local, ``, read},
+		"a trigger": {`CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM ` + local + `; RETURN NULL; END $$;
+			CREATE TRIGGER sign AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION sign()`, ``, read},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, sign := &harbor{Database: dialect.Database(t), t: t}, &reserve.Custom{Name: "sign", Confirm: c.statement, Cancel: `SELECT`}
+			h.Do(`CREATE TABLE tickets (id int); CREATE TABLE entries (kind text, clerk text DEFAULT ` + c.clerk + `);` + c.schema)
+			defer h.Do(`DROP SCHEMA ` + h.Name() + ` CASCADE`) // or its code would make the store careful in the other cases
+			h.serve(func(hold *reserve.Hold, kind string) {
+				if kind == "charge" && c.statement != "" {
+					hold.Run(sign)
+				} else if kind == "charge" {
+					hold.Insert(tickets, 1)
+				}
+				hold.Insert(entries, kind)
+			}, sign, tickets, entries)
+			var commits []func() error
+			for n, kind := range strings.Fields("fee charge fee") {
+				h.ok(h.send(n, kind))
+				commits = append(commits, func() error { return h.commit(n) })
+			}
+			h.ok(h.together(commits...)...)
+			h.ok(h.send(4, "charge"), h.commit(4), h.send(5, "fee"), h.commit(5))
+			for kind, want := range map[string]int64{"fee": 0, "charge": 2} {
+				h.wantNumber(fmt.Sprintf(`SELECT count(*) FROM entries WHERE kind = '%s' AND clerk = 'alice'`, kind), want)
+			}
+		})
+	}
+}
+
+// A pooler, too, makes its client's settings with SET.
+func TestTheSessionKeepsItsOwnSettingsWhenAPartsAreUndone(t *testing.T) {
+	h := &harbor{Database: dialect.OfVersion(t, "18").Database(t), t: t}
+	h.Do(`CREATE TABLE entries (seen text DEFAULT concat_ws(' ', current_setting('app.tenant'), current_setting('TimeZone'), current_setting('jit')));
+		CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN SET app.tenant = acme; SET TIME ZONE 'Europe/Oslo'; END $$;
+		CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()`)
+	enter := &reserve.Custom{Name: "enter", Confirm: `INSERT INTO entries DEFAULT VALUES RETURNING set_config('app.tenant', 'globex', false), set_config('TimeZone', 'Asia/Tokyo', false)`}
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Run(enter) }, enter)
+	h.ok(h.send(1, ""), h.send(2, ""), h.send(3, ""))
+	h.ok(h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })...)
+	h.ok(h.commit(3))
+	h.wantNumber(`SELECT count(*) FROM entries WHERE seen = 'acme Europe/Oslo off'`, 3)
+}
