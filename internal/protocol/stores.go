@@ -5,6 +5,12 @@ package protocol
 // A StoreID is a random number that is kept with a store's data.
 type StoreID uint64
 
+// ShardedMask turns a store's number into the one under which it is served as a shard, and back.
+const ShardedMask = 0x5348415244454400
+
+// Data is the same for both of those numbers.
+func (id StoreID) Data() StoreID { return min(id, id^ShardedMask) }
+
 // Disputed takes the place of a store that has lost something, or of two that have been served in one generation.
 // Only an operator can tell which data are right, so none is served.
 const Disputed StoreID = 0

@@ -78,7 +78,7 @@ func (s *sharding) serveSlots(running context.Context) {
 
 // shardedMask tells a shard's store from the same store before it was one. So the acceptors turn away every process
 // that would write to it without a fence, whatever its release, and a service without shards need check nothing.
-const shardedMask = 0x5348415244454400
+const shardedMask = protocol.ShardedMask
 
 // claimAs readies the store, and returns the identity under which to claim it.
 func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID, error) {

@@ -120,7 +120,7 @@ func (bd *binder) listCommits(s *session) {
 		return
 	}
 	s.listed = s.post.Check
-	var shown []protocol.Part
+	shown := bd.neighboursParts(s)
 	parts := bd.votesInHand(s.Services)
 	for _, name := range s.Services {
 		parts, shown = bd.commitsOf(name).Parts(name, parts, shown)
@@ -190,6 +190,9 @@ func (bd *binder) remind(s *session, floors retention.Floors) {
 		for _, epoch := range commits.OldestEpochs() {
 			floors.Withhold(epoch)
 		}
+	}
+	if bd.holdBackForNeighbours(s, floors) {
+		asked, unknownUpTo = true, bd.log.written // so that it asks for the list
 	}
 	if !asked {
 		return

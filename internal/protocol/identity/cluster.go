@@ -3,7 +3,6 @@ package identity
 import (
 	"crypto/sha256"
 	"errors"
-	"hash/fnv"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -90,8 +89,4 @@ func (t Tenure) Marks() []protocol.Epoch {
 	return []protocol.Epoch{tenureMark(t.Cluster, n), tenureMark("", n)}
 }
 
-func tenureMark(cluster string, n uint32) protocol.Epoch {
-	h := fnv.New64a()
-	h.Write([]byte("the cluster " + cluster))
-	return protocol.Epoch{Series: protocol.MarkSeries(h.Sum64()), Number: n}
-}
+func tenureMark(cluster string, n uint32) protocol.Epoch { return NamedMark("the cluster "+cluster, n) }

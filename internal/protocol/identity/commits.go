@@ -97,6 +97,13 @@ func (c *Commits) Cover(position uint64, except protocol.Epochs) {
 	}
 }
 
+// Uncovered returns those that such a Cover would leave.
+func (c *Commits) Uncovered(position uint64, except protocol.Epochs) *Commits {
+	rest := &Commits{entries: slices.Clone(c.entries)}
+	rest.Cover(position, except)
+	return rest
+}
+
 // Age is called once a second.
 func (c *Commits) Age() {
 	if latest := c.Latest(); latest > 0 && !slices.Contains(c.seconds, latest) {

@@ -101,7 +101,8 @@ func (p *Participant) putsOff(from protocol.Peer, g protocol.GroupID, m protocol
 	if p.MayBegin() || !p.mustWait(g, m) {
 		return false
 	}
-	if len(p.claim.early) < maxEarlyMessages {
+	// Floors are repeated, and those from before our claim may not allow for the store's other services.
+	if _, floors := m.(protocol.Floors); !floors && len(p.claim.early) < maxEarlyMessages {
 		p.claim.early = append(p.claim.early, earlyMessage{from, g, m})
 	}
 	return true

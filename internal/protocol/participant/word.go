@@ -32,7 +32,7 @@ func (p *Participant) passOverGivenUp(view identity.View) {
 	}
 	s.givenUp = givenUp
 	s.unchecked = slices.DeleteFunc(s.unchecked, func(part protocol.Part) bool {
-		if !first && !givenUp.Has(part.ID.Epoch) { // the first may have had no room for its series
+		if p.isNeighbours(part) || !first && !givenUp.Has(part.ID.Epoch) { // the first may have had no room for its series
 			return false
 		}
 		delete(s.seen, part)

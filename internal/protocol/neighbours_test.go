@@ -1,0 +1,42 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+)
+
+// The vessel has died before any mark covered its last commit. The yard has a credential of its own, and the same store.
+func TestNoFloorPassesAnotherServicesLossUntilThatIsNoted(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		for word := range uint64(2) {
+			c, data := afterADeath(1)
+			c.run(time.Second)
+			part := c.newPart(1)
+			for _, a := range c.acceptors {
+				a.logged(commitIn(0, part))
+			}
+			if !lost {
+				data[seriesOf(part)] = 1
+			}
+			yard := c.serveVolume(data, word)
+			yard.who.Services = []string{"yard"}
+			c.restart(yard)
+			passed := func() bool { return yard.marker.floors.Of(part.ID.Epoch.Series) > part.ID.Epoch.Number }
+
+			c.runReaching(time.Minute, c.acceptors)
+			if noting := slices.Contains(yard.marker.finishes, part); passed() == lost || noting != lost {
+				t.Fatalf("whether the part is lost is %t, whether a floor has passed it is %t, and whether the store is told is %t", lost, passed(), noting)
+			}
+			if lost {
+				yard.Machine.(*participant.Participant).Finished(c.now, part, true)
+			}
+			if c.runReaching(15*time.Second, c.acceptors); !passed() || !yard.hasEveryKey() {
+				t.Errorf("the vessel holds the yard up for good (lost: %t, word: %d)", lost, word)
+			}
+		}
+	}
+}
