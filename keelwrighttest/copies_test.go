@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -28,7 +29,7 @@ func TestACopyOfAStoreIsServedOnlyOnAnOperatorsWord(t *testing.T) {
 		}
 		stop()
 	}
-	service, err := keelwright.Start(context.Background(), profile, twin, keelwright.WithStoreGeneration(1))
+	service, err := keelwright.Start(context.Background(), profile, twin, word.In(keelwright.Serve(patiently(t), profile, twin)))
 	if err != nil {
 		t.Fatal(err)
 	}

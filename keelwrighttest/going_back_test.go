@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -156,7 +157,7 @@ func TestAStoreThatLacksOnlyItsLastCommitNeedsAnOperatorsWord(t *testing.T) {
 			}
 			if c.lost {
 				mustStart(t, profile, store.DB).Close() // the refusal has cost the primary nothing
-				service = mustStart(t, profile, store.standby, keelwright.WithStoreGeneration(1))
+				service = mustStart(t, profile, store.standby, word.In(err))
 			}
 			service.Close()
 			mustStart(t, profile, store.standby) // the word is needed once

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -35,7 +36,8 @@ func awaitAfterARestart(t *testing.T, results bool, restore func(live, backup *e
 	if store == backup {
 		generation = 1
 	}
-	mustStart(t, cluster.ServiceProfile("vessel"), store, keelwright.WithStoreGeneration(generation))
+	profile := cluster.ServiceProfile("vessel")
+	mustStart(t, profile, store, word.For(profile, store, generation))
 	cluster.Await("vessel")
 	_, err = cluster.Client().Await(patiently(t), result.ID, "vessel")
 	return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -232,14 +233,14 @@ func TestAStoreKeepsItsNameUntilItIsReplacedOnPurpose(t *testing.T) {
 	}
 
 	ready := make(chan struct{})
-	service, err := keelwright.Start(context.Background(), profile, empty, keelwright.WithStoreGeneration(1), keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
+	service, err := keelwright.Start(context.Background(), profile, empty, word.In(err), keelwright.WithTrace(keelwright.Trace{Ready: func() { close(ready) }}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer service.Close()
 	<-ready
 	for _, other := range []*embedded.DB{old, openVessel(t)} {
-		if err := keelwright.Serve(patiently(t), profile, other, keelwright.WithStoreGeneration(1)); !errors.Is(err, keelwright.ErrWrongStore) {
+		if err := keelwright.Serve(patiently(t), profile, other, word.For(profile, other, 1)); !errors.Is(err, keelwright.ErrWrongStore) {
 			t.Fatalf("a second store was given the same generation, and Serve returned %v", err)
 		}
 	}

@@ -7,17 +7,18 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
 // serveFrom serves one service from a directory, until the function that it returns is called.
-func serveFrom(t *testing.T, profile, dir string, opts ...keelwright.Option) (stop func()) {
+func serveFrom(t *testing.T, profile, dir string, generation uint64) (stop func()) {
 	db, err := embedded.Open(dir, func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error { return tx.Add("booked", 1) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	service, err := keelwright.Start(context.Background(), profile, db, opts...)
+	service, err := keelwright.Start(context.Background(), profile, db, word.For(profile, db, generation))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,12 +40,12 @@ func TestRestoringOneServiceDoesNotChangeASavedOutcome(t *testing.T) {
 			cluster := keelwrighttest.New(t)
 			profile, dir := cluster.ServiceProfile("vessel"), t.TempDir()
 			live, backup := filepath.Join(dir, "vessel"), filepath.Join(dir, "backup")
-			serveFrom(t, profile, live)()
+			serveFrom(t, profile, live, 0)()
 			if err := snapshot(backup, live); err != nil {
 				t.Fatal(err)
 			}
-			defer serveFrom(t, cluster.ServiceProfile("billing"), filepath.Join(dir, "billing"))()
-			stopVessel := serveFrom(t, profile, live)
+			defer serveFrom(t, cluster.ServiceProfile("billing"), filepath.Join(dir, "billing"), 0)()
+			stopVessel := serveFrom(t, profile, live, 0)
 			cluster.Await("vessel", "billing")
 
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -61,7 +62,7 @@ func TestRestoringOneServiceDoesNotChangeASavedOutcome(t *testing.T) {
 			if restore {
 				live, generation = backup, 1
 			}
-			defer serveFrom(t, profile, live, keelwright.WithStoreGeneration(generation))()
+			defer serveFrom(t, profile, live, generation)()
 			cluster.StartAcceptor(0)
 			cluster.StartAcceptor(1)
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
@@ -127,7 +128,7 @@ func TestAnOperatorLearnsTheIDOfAPartWhoseEpochIsLost(t *testing.T) {
 	defer db.Close()
 	log := must(os.Create(filepath.Join(s.dir, "yard.log")))
 	defer log.Close()
-	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithStoreGeneration(1), keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
+	defer must(keelwright.Start(s.ctx, profile, db, word.For(profile, db, 1), keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
 	s.await("the service to name the part in its log", func() bool { return strings.Contains(string(must(os.ReadFile(log.Name()))), id.String()) })
 	s.await("the part to be forced and applied", func() bool {
 		s.eventually("force "+id.String()+" --commit"+admin, "were told")
@@ -184,7 +185,7 @@ func TestForcingWhatARestoredStoreHolds(t *testing.T) {
 	defer db.Close()
 	log := must(os.Create(filepath.Join(s.dir, "yard.log")))
 	defer log.Close()
-	defer must(keelwright.Start(s.ctx, profile, db, keelwright.WithStoreGeneration(1), keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
+	defer must(keelwright.Start(s.ctx, profile, db, word.For(profile, db, 1), keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))).Close()
 	s.await("the service to name the part in its log", func() bool {
 		text := string(must(os.ReadFile(log.Name())))
 		return strings.Contains(text, "keelwright force") && strings.Contains(text, id.String())

@@ -14,6 +14,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
@@ -281,7 +282,8 @@ func (f folder) serve(cluster string, generation uint64) (served bool) {
 	defer db.Close()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- keelwright.Serve(ctx, filepath.Join(f.dir, cluster, "services/yard.toml"), db, keelwright.WithStoreGeneration(generation))
+		profile := filepath.Join(f.dir, cluster, "services/yard.toml")
+		stopped <- keelwright.Serve(ctx, profile, db, word.For(profile, db, generation))
 	}()
 	for len(stopped) == 0 && !served {
 		served = f.canCommit(cluster + "/client.toml")

@@ -29,5 +29,5 @@ func (p *Participant) commitLacked(ctx context.Context, part protocol.Part) erro
 		return err
 	}
 	p.warnings.warn(p.logger, "the store lacks a committed part of another service, which will be refused if it is started on this store", "tx", part.ID, "service", part.Service)
-	return marker{p}.raise([]protocol.Epoch{mark})
+	return p.raise(ctx, mark)
 }

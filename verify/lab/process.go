@@ -124,7 +124,7 @@ func (p *process) command() (*exec.Cmd, error) {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", procs))
 	}
 	if p.Kind == scenario.Service && p.diskLosses > 0 { // the lab is the operator who accepts the loss, so that the run can show it
-		cmd.Env = append(cmd.Env, fmt.Sprint("KEELWRIGHT_STORE_GENERATION=", p.diskLosses))
+		cmd.Env = append(cmd.Env, fmt.Sprint(system.EnvDiskLosses+"=", p.diskLosses))
 	}
 	return cmd, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/internal/ops/pause"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -60,7 +61,7 @@ func TestStoresThatAreRestoredToAPauseHaveBalancedBooks(t *testing.T) {
 		at.service.Close()
 	}
 	for name, at := range copies {
-		b.serve(name, at, keelwright.WithStoreGeneration(1))
+		b.serve(name, at, word.For(b.cluster.ServiceProfile(name), at.db, 1))
 	}
 	b.pause(func() { // so any part in a copy has had its outcome
 		if total(copies) != 0 {

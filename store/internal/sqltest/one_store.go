@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
@@ -136,10 +137,10 @@ func (d *Dialect) AFailoverNeedsAnOperatorOnlyIfItLostSomething(t *testing.T, de
 			proxy.HangUp()
 
 			if lost {
-				if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) || !strings.Contains(err.Error(), "KEELWRIGHT_STORE_GENERATION=1") {
+				if err = service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) || !strings.Contains(err.Error(), "KEELWRIGHT_STORE_GENERATION=1") {
 					t.Fatalf("the service ended with %v", err)
 				}
-				service, err = keelwright.Start(ctx, profile, pair.Promoted(db).Store(), keelwright.WithStoreGeneration(1))
+				service, err = keelwright.Start(ctx, profile, pair.Promoted(db).Store(), word.In(err))
 				Check(t, err)
 				defer service.Close()
 			}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/internal/ops/reshard"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -81,6 +82,11 @@ func (b *bank) start(n int, store keelwright.Store, opts ...keelwright.Option) *
 	s := must(keelwright.Start(context.Background(), b.cluster.ServiceProfile(shard.Name(service, n)), store, append(opts, keelwright.WithLogger(logger))...))
 	b.Cleanup(func() { _ = s.Close() }) // some are meant to be refused
 	return s
+}
+
+// word is the operator's, for a shard's store.
+func (b *bank) word(n int, store keelwright.Store, generation uint64) keelwright.Option {
+	return word.For(b.cluster.ServiceProfile(shard.Name(service, n)), store, generation)
 }
 
 // add starts the next shard on an empty store.

@@ -39,7 +39,7 @@ func TestAnEmbeddedShardTakesNoUpdateBeforeTheAcceptorsHaveAnswered(t *testing.T
 	b.wantError(update(b.ctx(), restored), "after keelwright.Start")
 	b.cluster.StopAcceptor(0)
 	b.cluster.StopAcceptor(1)
-	b.start(0, restored.open(), keelwright.WithShards(1), keelwright.WithStoreGeneration(2))
+	b.start(0, restored.open(), keelwright.WithShards(1), b.word(0, restored.open(), 2))
 	b.wantError(update(b.briefly(), restored), context.DeadlineExceeded.Error())
 	b.cluster.StartAcceptor(0)
 	b.cluster.StartAcceptor(1)

@@ -27,7 +27,7 @@ func customerAt(slot int) string {
 
 // exchange serves an embedded shard from another directory, and returns a copy of the one that it had.
 func (b *bank) exchange(n int, dir string, generation uint64) (backup string) {
-	old, opts := b.branches[n].(embeddedBranch), []keelwright.Option{keelwright.WithStoreGeneration(generation)}
+	old, opts := b.branches[n].(embeddedBranch), []keelwright.Option{}
 	backup = b.TempDir()
 	check(errors.Join(b.served[n].Close(), old.Close(), os.CopyFS(backup, os.DirFS(old.dir))))
 	if n == 0 {
@@ -35,7 +35,7 @@ func (b *bank) exchange(n int, dir string, generation uint64) (backup string) {
 	}
 	b.branches[n] = openEmbedded(b.T, dir)
 	b.stores[n] = b.branches[n].open()
-	b.served[n] = b.start(n, b.stores[n], opts...)
+	b.served[n] = b.start(n, b.stores[n], append(opts, b.word(n, b.stores[n], generation))...)
 	b.cluster.Await(shard.Name(service, n))
 	return backup
 }

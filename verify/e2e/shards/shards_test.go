@@ -221,20 +221,20 @@ func TestARestoredShardCannotServeASlotThatItGaveUp(t *testing.T) {
 	stale, backup := b.dial("desk"), t.TempDir()
 	b.deposit(stale, moved+"/first")
 	b.deposit(stale, stayed+"/first")
-	reopen := func(meanwhile func(dir string) string, opts ...keelwright.Option) {
+	reopen := func(meanwhile func(dir string) string, generation uint64) {
 		old := b.branches[0].(embeddedBranch)
 		check(errors.Join(b.served[0].Close(), old.Close()))
 		b.branches[0] = openEmbedded(t, meanwhile(old.dir))
 		b.stores[0] = b.branches[0].open()
-		b.served[0] = b.start(0, b.stores[0], append(opts, keelwright.WithShards(1))...)
+		b.served[0] = b.start(0, b.stores[0], keelwright.WithShards(1), b.word(0, b.stores[0], generation))
 		b.cluster.Await(service)
 	}
 	reopen(func(dir string) string {
 		check(os.CopyFS(backup, os.DirFS(dir)))
 		return dir
-	})
+	}, 0)
 	check(b.mover().Spread(b.ctx(), 2))
-	reopen(func(string) string { return backup }, keelwright.WithStoreGeneration(2))
+	reopen(func(string) string { return backup }, 2)
 
 	_, err := patiently(func() (keelwright.ID, error) { return stale.Commit(b.ctx(), op(moved+"/early")) })
 	b.wantError(err, "keelwright shard repair")

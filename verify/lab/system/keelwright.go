@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -119,12 +122,16 @@ func (p product) Accept(ctx context.Context, n Node, opts AcceptOptions) error {
 	return server.Run(ctx, profile, options)
 }
 
+// EnvDiskLosses tells a service how many losses of its store the lab has accepted.
+const EnvDiskLosses = "KEELWRIGHT_LAB_DISK_LOSSES"
+
 func (p product) Serve(ctx context.Context, n Node, store keelwright.Store, trace keelwright.Trace) error {
 	shardedSince := uint64(0)
 	if n.Shard {
 		shardedSince = 1
 	}
-	return keelwright.Serve(ctx, n.Profile(), store, keelwright.WithLogger(p.logger), keelwright.WithTrace(trace), keelwright.WithShards(shardedSince),
+	losses, _ := strconv.ParseUint(os.Getenv(EnvDiskLosses), 10, 64)
+	return keelwright.Serve(ctx, n.Profile(), store, word.For(n.Profile(), store, losses), keelwright.WithLogger(p.logger), keelwright.WithTrace(trace), keelwright.WithShards(shardedSince),
 		keelwright.WithSharedKeys()) // the clients retry each other's bookings
 }
 
