@@ -44,6 +44,7 @@ const (
 	keyFloor      = 'o' // series(8)          → number(4)
 	keyRaised     = 'm' // age(8) series(8)   → the number(4) to which the floor rose at that age
 	keyLedger     = 'l' // last index(8)      → first index(8), then part and text for each entry
+	keyGap        = 'n' // last index(8)      → first index(8) of some that the ledger has passed over
 	keyCheckpoint = 'c' //                    → version(1), last log index(8), last ledger index(8)
 )
 

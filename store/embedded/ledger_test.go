@@ -1,9 +1,12 @@
 package embedded
 
 import (
+	"errors"
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
 )
@@ -38,5 +41,25 @@ func TestDrainingTheLedgerTakesLittleMemory(t *testing.T) {
 					entries, allocated>>20, after.HeapSys>>20, took.Round(time.Millisecond))
 			}
 		})
+	}
+}
+
+func TestAGenerationKeepsItsIndexesThroughACrash(t *testing.T) {
+	for _, flushed := range []bool{false, true} {
+		fs, ctx := vfs.NewCrashableMem(), t.Context()
+		db, record := open(t, fs, nil), func(tx *Tx) error { tx.Record([]byte("booked")); return nil }
+		check(t, errors.Join(db.Update(ctx, "yard", record), db.Forget(ctx, []keelwright.Epoch{{Series: generationSeries, Number: 1}}), db.Update(ctx, "yard", record), db.Sync(ctx)))
+		if flushed {
+			check(t, db.flush())
+		}
+		db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)
+		var indexes []uint64
+		for e, err := range db.Ledger(1) {
+			check(t, err)
+			indexes = append(indexes, e.Index)
+		}
+		if err := db.TrimLedger(3); len(indexes) != 2 || indexes[1] != 1<<generationShift+1 || !errors.Is(err, ErrLedgerLost) {
+			t.Errorf("the indexes are %v, and a position between them gives %v", indexes, err)
+		}
 	}
 }

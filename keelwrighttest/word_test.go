@@ -1,0 +1,125 @@
+package keelwrighttest_test
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/word"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/store/embedded"
+)
+
+// backUp opens a copy of a store that is open.
+func backUp(t *testing.T, db *embedded.DB, dir string) *embedded.DB {
+	t.Helper()
+	copyDir := t.TempDir()
+	if err := errors.Join(db.Sync(t.Context()), snapshot(copyDir, dir)); err != nil {
+		t.Fatal(err)
+	}
+	return openVesselIn(t, copyDir)
+}
+
+func TestAWordServesOnlyTheStoreAndServiceThatWereRefused(t *testing.T) {
+	t.Parallel()
+	cluster, dir := keelwrighttest.New(t), t.TempDir()
+	vessel, original := cluster.ServiceProfile("vessel"), openVesselIn(t, dir)
+	mustStart(t, vessel, original).Close()
+	refused, unseen := backUp(t, original, dir), backUp(t, original, dir)
+	mustStart(t, vessel, original).Close()
+	cluster.Serve(openVessel(t), "yard")
+
+	_, refusal := start(t, vessel, refused, keelwright.WithStoreGeneration(1))
+	if !needsGeneration(refusal, "1") {
+		t.Fatalf("with a number set in advance, Serve returned %v", refusal)
+	}
+	if _, again := start(t, vessel, refused); again == nil || again.Error() != refusal.Error() {
+		t.Errorf("the first refusal is %q, and the second %q", refusal, again)
+	}
+	for range 2 { // as its supervisor would
+		if _, err := start(t, vessel, unseen, word.In(refusal)); !needsGeneration(err, "1") {
+			t.Fatalf("with the word for another copy, Serve returned %v", err)
+		}
+	}
+	mustStart(t, vessel, refused, word.In(refusal)).Close()
+	if _, err := start(t, cluster.ServiceProfile("yard"), refused, word.In(refusal)); !needsGeneration(err, "1") {
+		t.Fatalf("with the word for another service, Serve returned %v", err)
+	}
+	mustStart(t, vessel, refused, word.In(refusal)).Close()
+	mustStart(t, vessel, refused, keelwright.WithStoreGeneration(1)) // as an earlier release may have left it
+}
+
+// A logLines is a log that a test reads.
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	select {
+	case l <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+func TestAnOperatorCanAskForTheWordOfAStoreThatIsServed(t *testing.T) {
+	t.Parallel()
+	cluster, db, log := keelwrighttest.New(t), openVessel(t), make(logLines, 100)
+	profile := cluster.ServiceProfile("vessel")
+	service := mustStart(t, profile, db, keelwright.WithStoreGeneration(1), keelwright.WithLogger(slog.New(slog.NewTextHandler(log, nil))))
+	var line string
+	for ctx := patiently(t); !strings.Contains(line, "start it with"); {
+		select {
+		case line = <-log:
+		case <-ctx.Done():
+			t.Fatal("no word is logged")
+		}
+	}
+	service.Close()
+	mustStart(t, profile, db, word.In(errors.New(line)))
+	if _, err := start(t, profile, openVessel(t)); !needsGeneration(err, "2") {
+		t.Errorf("another store is then told %v", err)
+	}
+}
+
+func record(t *testing.T, db *embedded.DB, entries int) {
+	t.Helper()
+	for range entries {
+		if err := db.Update(t.Context(), "vessel", func(tx *embedded.Tx) error { tx.Record([]byte("sold")); return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestALedgersConsumerSkipsNothingAfterARestore(t *testing.T) {
+	t.Parallel()
+	cluster, dir := keelwrighttest.New(t), t.TempDir()
+	profile, original := cluster.ServiceProfile("vessel"), openVesselIn(t, dir)
+	mustStart(t, profile, original).Close()
+	record(t, original, 2)
+	backup := backUp(t, original, dir)
+	mustStart(t, profile, original).Close()
+	record(t, original, 3)
+	const kept, position = 2, 6
+	read := func(db *embedded.DB, from uint64) (n int, err error) {
+		for _, err = range db.Ledger(from) {
+			n++
+		}
+		return n, errors.Join(err, db.TrimLedger(from))
+	}
+	if n, err := read(original, position); n != 0 || err != nil {
+		t.Errorf("at the end of its ledger, a consumer gets %d entries and %v", n, err)
+	}
+	if _, err := read(backup, position); !errors.Is(err, embedded.ErrLedgerLost) {
+		t.Errorf("before the loss is accepted, it gets %v", err)
+	}
+	_, refusal := start(t, profile, backup)
+	mustStart(t, profile, backup, word.In(refusal))
+	record(t, backup, 5)
+	if n, err := read(backup, position); n != 1 || !errors.Is(err, embedded.ErrLedgerLost) {
+		t.Errorf("afterwards it gets %d answers and %v", n, err)
+	}
+	if n, err := read(backup, kept+1); n != 5 || err != nil {
+		t.Errorf("from the end of the copy it gets %d entries and %v", n, err)
+	}
+}
