@@ -23,7 +23,9 @@ import (
 )
 
 // companyCA writes chain.pem, an intermediate and its root, and key.pem.
-func (s shell) companyCA() {
+func (s shell) companyCA() { s.companyCAUntil(time.Now().AddDate(1, 0, 0)) }
+
+func (s shell) companyCAUntil(end time.Time) {
 	var (
 		chain  []byte
 		parent *x509.Certificate
@@ -31,7 +33,7 @@ func (s shell) companyCA() {
 	)
 	for _, name := range []string{"root", "intermediate"} {
 		key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-		template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().AddDate(1, 0, 0), IsCA: true, BasicConstraintsValid: true}
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotAfter: end, IsCA: true, BasicConstraintsValid: true}
 		if parent == nil {
 			parent, signer = template, key
 		}

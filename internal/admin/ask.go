@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type Answer[T any] struct {
 	Address  string `json:"address"`
 	View     *T     `json:"view,omitempty"`
 	Error    string `json:"error,omitempty"` // set when View is nil
+
+	from *x509.Certificate
 }
 
 // Group is the group of the acceptor that was asked.
@@ -67,12 +70,13 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 	}
 	ask := func(a config.Acceptor) {
 		var groups Groups
-		if c.request(ctx, a, groupsPath, nil, &groups) == nil {
+		if _, err := c.request(ctx, a, groupsPath, nil, &groups); err == nil {
 			c.learn(groups)
 			tell(news{from: a})
 		}
 		answer := Answer[T]{Acceptor: a.ID, Address: a.Address, View: new(T)}
-		if err := c.request(ctx, a, path, body, answer.View); err != nil {
+		var err error
+		if answer.from, err = c.request(ctx, a, path, body, answer.View); err != nil {
 			answer.View, answer.Error = nil, err.Error()
 		}
 		tell(news{a, &answer})
@@ -89,12 +93,25 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 			}
 		}
 		if len(answers) == len(all) {
-			return answers
+			return withoutRevoked(c, answers)
 		}
 		if n := <-heard; n.answer != nil {
 			asked[n.from] = n.answer
 		}
 	}
+}
+
+// withoutRevoked drops the view of an acceptor that answered before another had told of its revocation.
+func withoutRevoked[T any](c *Client, answers []Answer[T]) []Answer[T] {
+	for i, a := range answers {
+		if a.View == nil {
+			continue
+		}
+		if err := c.checkNotRevoked(a.from); err != nil {
+			answers[i].View, answers[i].Error = nil, err.Error()
+		}
+	}
+	return answers
 }
 
 // reload takes any new credential, and has the next requests show it.
@@ -104,10 +121,14 @@ func (c *Client) reload() {
 		slog.Warn("the profile has changed, and cannot be used; keeping the credential that it had", "err", err)
 	}
 	if renewed {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.links = nil // their connections close once they have been idle
+		c.forgetLinks()
 	}
+}
+
+func (c *Client) forgetLinks() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links = nil // their connections close once they have been idle
 }
 
 func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -131,7 +152,7 @@ func (c *Client) link(id uint16) *http.Transport {
 	return c.links[id]
 }
 
-func (c *Client) request(ctx context.Context, a config.Acceptor, path string, content []byte, into any) error {
+func (c *Client) request(ctx context.Context, a config.Acceptor, path string, content []byte, into any) (from *x509.Certificate, _ error) {
 	target := url.URL{Scheme: "https", Host: a.Address}
 	target.Path, target.RawQuery, _ = strings.Cut(path, "?")
 	method := http.MethodGet
@@ -140,21 +161,27 @@ func (c *Client) request(ctx context.Context, a config.Acceptor, path string, co
 	}
 	r, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(content))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := c.link(a.ID).RoundTrip(r)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return errors.New("no answer in time")
+		return nil, errors.New("no answer in time")
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(body))
+		return nil, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(body))
 	}
-	return json.Unmarshal(body, into)
+	if from = response.TLS.PeerCertificates[0]; path != trustPath {
+		c.catchUp(ctx, a, response.Header.Get(trustVersionHeader))
+	}
+	if err := c.checkNotRevoked(from); err != nil {
+		return nil, err
+	}
+	return from, json.Unmarshal(body, into)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -45,6 +46,8 @@ func adminsOnly(keyring *config.Keyring, next http.Handler) http.Handler {
 			return
 		}
 		keepConnection(r.Context())
+		trust, _ := keyring.Trust()
+		w.Header().Set(trustVersionHeader, strconv.FormatInt(trust.Version, 10))
 		next.ServeHTTP(w, r)
 	})
 }

@@ -2,14 +2,20 @@ package admin
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
 )
 
-const trustPath = "/v1/trust"
+const (
+	trustPath          = "/v1/trust"
+	trustVersionHeader = "Keelwright-Trust" // of every reply
+)
 
 // Trust is whom one acceptor trusts, and who it is talking to.
 type Trust struct {
@@ -77,4 +83,25 @@ func routeTrust(mux *http.ServeMux, keyring *config.Keyring, src Source) {
 // Trust offers every acceptor a signed list, unless that is nil, and returns what each then has on disk.
 func (c *Client) Trust(ctx context.Context, signed []byte) []Answer[Trust] {
 	return askAll[Trust](ctx, c, trustPath, signed)
+}
+
+// catchUp fetches an acceptor's list, if that is of a later version than the client's.
+func (c *Client) catchUp(ctx context.Context, a config.Acceptor, version string) {
+	ours, _ := c.keyring.Trust()
+	if n, _ := strconv.ParseInt(version, 10, 64); n <= ours.Version {
+		return
+	}
+	var theirs Trust
+	if _, err := c.request(ctx, a, trustPath, nil, &theirs); err == nil {
+		_ = c.keyring.Offer(theirs.Signed) // one that is not authentic changes nothing
+	}
+}
+
+// checkNotRevoked is for a certificate that a handshake has verified, since a connection can outlast a revocation.
+func (c *Client) checkNotRevoked(cert *x509.Certificate) error {
+	if _, err := c.keyring.Verify(cert, ""); errors.Is(err, pki.ErrRevoked) {
+		c.forgetLinks() // its acceptor may have a new key by now
+		return err
+	}
+	return nil
 }

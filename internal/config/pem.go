@@ -141,9 +141,11 @@ func (a *Authority) WithPEM(path string, files PEMFiles) (*Profile, error) {
 	if files.Certificate == "" || files.Key == "" || files.Bundle == "" {
 		return nil, errors.New("the certificate, the key and the CA bundle each need the name of a file")
 	}
-	p, err := a.readIssued(path)
+	p, err := readAsWritten(path) // whoever has issued it, since the copy grants nothing
 	if err != nil {
 		return nil, err
+	} else if p.Cluster != a.Cluster {
+		return nil, fmt.Errorf("%s is a profile of another cluster", path)
 	}
 	if p.Server == nil {
 		p.SetAcceptors(a.Acceptors)
@@ -170,6 +172,9 @@ func (a *Authority) holderIDs(holder string, generations ...uint64) []pki.KeyID 
 		return nil
 	}
 	ids := []pki.KeyID{pki.HolderID(holder, 0)}
+	if pki.IsAcceptor(holder) {
+		ids = append(ids, pki.OtherMachines(holder))
+	}
 	for _, generation := range generations {
 		ids = append(ids, pki.HolderID(holder, generation))
 	}

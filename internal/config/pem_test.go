@@ -173,3 +173,43 @@ func TestTheRootOfAnExternalIssuerCannotBeRevoked(t *testing.T) {
 		t.Errorf("got %v, want to be told to change the bundle", err)
 	}
 }
+
+// An issuer's policy may well allow any URI under the acceptor's name, since replace lengthens it.
+func TestARevokedAcceptorCannotInventAGeneration(t *testing.T) {
+	o := newOutside(t)
+	const holder = "acceptor/acceptor-0"
+	want := func(when string, admitted string) {
+		k := NewKeyring(must(o.Client("judge")), time.Now)
+		for _, generation := range []string{"", "/1", "/8", "/9"} {
+			if _, err := verify(k, o.issue(holder+generation), ""); errors.Is(err, pki.ErrRevoked) == (generation == admitted) {
+				t.Errorf("%s, %s%s: %v", when, holder, generation, err)
+			}
+		}
+	}
+	if err := o.Revoke(o.HolderIDs(holder)...); err != nil {
+		t.Fatal(err)
+	}
+	want("after revoke", "none")
+	o.Acceptors[0].Generation = 8
+	if err := o.RevokeAcceptor(0); err != nil {
+		t.Fatal(err)
+	}
+	want("after replace", "/8")
+}
+
+func TestACopyWithNoKeyCanBeMadeAgainAfterARotation(t *testing.T) {
+	o := newOutside(t)
+	original, files := saved(t, must(o.Acceptor(0, ServerSettings{Dir: "data"}))), PEMFiles{"tls.crt", "tls.key", "ca.crt"}
+	earlier := o.profileWith(o.issue("client/desk"))
+	if err := errors.Join(o.BeginRotation(must(pki.GenerateCA())), o.FinishRotation()); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{original, earlier} {
+		if p, err := o.WithPEM(path, files); err != nil || p.trust != o.Trust() || strings.Contains(textOf(t, p), "PRIVATE KEY") {
+			t.Errorf("the copy of %s has a key, or lacks the latest list: %v", path, err)
+		}
+	}
+	if _, err := o.WithPEM(saved(t, must(newAuthority().Client("stranger"))), files); err == nil {
+		t.Error("another cluster's profile was copied")
+	}
+}

@@ -121,6 +121,9 @@ func newIdentity(role, name string) Identity {
 // Holder is ROLE/NAME.
 func (id Identity) Holder() string { return id.Role.String() + "/" + id.Name }
 
+// IsAcceptor reports whether an [Identity.Holder] is an acceptor.
+func IsAcceptor(holder string) bool { return strings.HasPrefix(holder, RoleAcceptor.String()+"/") }
+
 // CheckHolder reports whether a text is the [Identity.Holder] of some identity.
 func CheckHolder(holder string) error {
 	role, name, _ := strings.Cut(holder, "/")

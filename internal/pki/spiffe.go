@@ -64,7 +64,19 @@ func parseSPIFFE(uri *url.URL) (id Identity, cluster string, err error) {
 // list as a key does. An issuer renews keys by itself, so revoking one key shuts nobody out for long.
 // An acceptor's generation is part of it, so that its replacement is another holder.
 func HolderID(holder string, generation uint64) KeyID {
-	sum := sha256.Sum256(fmt.Appendf(nil, "keelwright holder\x00%s\x00%d", holder, generation))
+	return listEntry("keelwright holder\x00%s\x00%d", holder, generation)
+}
+
+// OtherMachines, on the trust list, bars every generation of an acceptor whose [HolderID] is not [Ordered].
+// Without it a revoked machine could ask its issuer for a generation of its own.
+func OtherMachines(holder string) KeyID { return listEntry("keelwright other machines\x00%s", holder) }
+
+// Ordered, on the trust list, excepts a machine from [OtherMachines]. It undoes no revocation of that machine's own.
+func Ordered(holderID KeyID) KeyID { return listEntry("keelwright ordered\x00%s", holderID) }
+
+// listEntry makes a statement into something that goes on the trust list as a key does.
+func listEntry(format string, args ...any) KeyID {
+	sum := sha256.Sum256(fmt.Appendf(nil, format, args...))
 	return KeyID(hex.EncodeToString(sum[:16]))
 }
 

@@ -1,10 +1,8 @@
 package pki
 
 import (
-	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
-	"fmt"
 )
 
 // A copy of the authority cannot list the keys that another copy has issued. So each certificate also
@@ -14,8 +12,7 @@ import (
 // Terms returns a holder's terms under one CA: those that the list has ended, and the current one.
 func (t *Trust) Terms(ca KeyID, holder string) (ended []KeyID, current KeyID) {
 	for {
-		sum := sha256.Sum256(fmt.Appendf(nil, "keelwright term\x00%s\x00%s\x00%d", ca, holder, len(ended)))
-		if current = KeyID(hex.EncodeToString(sum[:16])); !t.Revokes(current) {
+		if current = listEntry("keelwright term\x00%s\x00%s\x00%d", ca, holder, len(ended)); !t.Revokes(current) {
 			return ended, current
 		}
 		ended = append(ended, current)

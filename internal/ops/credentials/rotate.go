@@ -62,11 +62,10 @@ func (l Ledger) checkMajorities(a *config.Authority) error {
 func (l Ledger) checkMoved(force bool) error {
 	var holders []string
 	for _, e := range l.Entries {
-		isAcceptor := strings.HasPrefix(e.Holder, pki.RoleAcceptor.String()+"/")
 		if e.State == External && !force {
 			return fmt.Errorf("%s has an external certificate, and nothing shows whether its profile knows the new CA: hand out new profiles from `keelwright pem-profile`, then use --force", e.Holder)
 		}
-		if e.State != External && e.CA != l.CA && (e.InUse || e.State == Good) && (isAcceptor || !force) {
+		if e.State != External && e.CA != l.CA && (e.InUse || e.State == Good) && (pki.IsAcceptor(e.Holder) || !force) {
 			holders = append(holders, e.Holder)
 		}
 	}
