@@ -61,8 +61,8 @@ func shardAddCommand(asJSON *bool) *cobra.Command {
 		Long: `Move slots until this shard, and every other of its service, has an equal share. Start the new
 shards first, with empty stores. A few slots are closed at a time, and their work waits meanwhile.
 
-If the command is interrupted it reopens those slots. If it is killed they stay closed. Either
-way, run it again to go on.`,
+If the command is interrupted it reopens those slots. If it is killed their shard does, in about
+twelve seconds. Either way, run it again to go on.`,
 		Example: `  keelwright shard add billing.shard-3 --profile ` + shard.Mover + `.toml`,
 		Args:    oneArgument("the new shard's name"),
 	}
@@ -85,7 +85,7 @@ This asks every shard, and gives each slot to its latest owner. They must all be
 	}
 	shards := cmd.Flags().Int("shards", 0, "the `NUMBER` of shards that the service has, counting the first")
 	require(cmd, "shards")
-	discard := cmd.Flags().Bool("discard", false, "delete other shards' rows from an embedded store, even if an Update before Start may have changed them")
+	discard := cmd.Flags().Bool("discard", false, "delete the rows that a shard has of another's slots, even if their owner may lack some of their changes")
 	return withMover(cmd, asJSON, func(m *reshard.Mover, _ int) error {
 		if *shards < 1 || *shards > shard.MaxShards {
 			return fmt.Errorf("a service has 1 to %d shards", shard.MaxShards)

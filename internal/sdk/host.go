@@ -47,6 +47,7 @@ func (h *Host) begin(ctx context.Context, w *openWork, service string, info Work
 		return nil, err
 	}
 	info.KeyRetention = max(h.p.cfg.KeyRetention, time.Millisecond)
+	h.p.sharding.noteBegun(w)
 	work, err := w.Begin(func() (Work, error) { return h.store.Begin(ctx, service, info) })
 	if err == steps.ErrEnded {
 		err = ErrWorkEnded

@@ -26,7 +26,11 @@ type sharding struct {
 	told    chan struct{} // closed once they have
 	uses    sync.Map      // from *openWork to *slotUse
 
+	risen chan struct{} // wakes keepSlots when the tenure changes
+	kept  atomic.Bool   // once that has made its first round
+
 	unfenced unfencedParts
+	guarding lockingChange
 }
 
 // A slotUse is what a shard knows of one open work.
@@ -53,7 +57,7 @@ func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
 	case cfg.Shards == nil || cfg.Work == nil:
 		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", ErrInvalid)
 	}
-	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1), told: make(chan struct{})}, nil
+	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1), told: make(chan struct{}), risen: make(chan struct{}, 1)}, nil
 }
 
 // serveSlots lets a store fence what its program does outside transactions, in a participant that runs until its context ends.
@@ -61,19 +65,34 @@ func (s *sharding) serveSlots(running context.Context) {
 	if s == nil {
 		return
 	}
-	if direct, ok := s.store.(shard.DirectStore); ok {
-		direct.ServeSlots(shard.Server{Doubts: s.doubts, Await: func(ctx context.Context) error {
-			select {
-			case <-s.told:
-			case <-running.Done():
-			case <-ctx.Done():
-			}
-			if running.Err() != nil {
-				return shard.ErrNotServed
-			}
-			return ctx.Err()
-		}})
+	direct, ok := s.store.(shard.DirectStore)
+	if !ok {
+		return
 	}
+	await := func(ctx context.Context) error {
+		select {
+		case <-s.told:
+		case <-running.Done():
+		case <-ctx.Done():
+		}
+		if running.Err() != nil {
+			return shard.ErrNotServed
+		}
+		return ctx.Err()
+	}
+	direct.ServeSlots(shard.Server{Doubts: s.doubts, Await: await, AwaitRead: func() error {
+		if refusal := context.Cause(running); errors.Is(refusal, ErrWrongStore) {
+			return refusal
+		} else if s.tenure.Load() != 0 {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), MaxMoveWait)
+		defer cancel()
+		if err := await(ctx); ctx.Err() == nil {
+			return err
+		}
+		return errStarting
+	}})
 }
 
 // shardedMask tells a shard's store from the same store before it was one. So the acceptors turn away every process
@@ -86,16 +105,22 @@ func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID,
 	if s == nil {
 		return protocol.StoreID(id), p.checkWhole(ctx)
 	}
-	if err := s.store.InitSlots(ctx, s.initial.Initial().Encode()); err != nil {
-		return 0, fmt.Errorf("writing its slots: %w", err)
+	if err := s.store.InitSlots(ctx, p.profile.Identity.Services[0], s.initial.Initial().Encode()); err != nil {
+		return 0, fmt.Errorf("setting up its slots: %w", err)
 	}
 	_, err := s.table(ctx)
+	if err == nil && p.isMovingIn() { // this cluster cannot know whether the store has gone back, and counts its generations afresh
+		err = s.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) { return shard.Doubted, r.Phase.Owned() })
+	}
 	return protocol.StoreID(id ^ shardedMask), err
 }
 
-// checkWhole keeps a generation, which overrules the acceptors, from making a whole service of what is only a part.
+// isMovingIn reports whether the store is another cluster's until this process writes its first mark.
+func (p *Participant) isMovingIn() bool { return p.tenure.Joined > 0 && !p.tenure.IsOurs() }
+
+// checkWhole keeps a generation or a new cluster, which overrule the acceptors, from making a whole service of what is only a part.
 func (p *Participant) checkWhole(ctx context.Context) error {
-	if p.cfg.Generation == 0 || p.cfg.Shards == nil {
+	if p.cfg.Generation == 0 && !p.isMovingIn() || p.cfg.Shards == nil {
 		return nil
 	}
 	records, err := p.cfg.Shards.ReadSlots(ctx)
@@ -112,8 +137,22 @@ func (p *Participant) noteTenure() {
 	if p.sharding == nil {
 		return
 	}
-	if generation, confirmed := p.machine.Generation(); confirmed && p.sharding.tenure.Swap(generation+1) == 0 {
-		close(p.sharding.told)
+	generation, admitted := p.machine.Generation()
+	if s := p.sharding; admitted && s.tenure.Load() != generation+1 {
+		if s.tenure.Swap(generation+1) == 0 {
+			close(s.told)
+		}
+		select {
+		case s.risen <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// noteBegun comes before each use of some work, and so before its first fence.
+func (s *sharding) noteBegun(w *openWork) {
+	if s != nil {
+		w.Tenure.CompareAndSwap(0, s.tenure.Load())
 	}
 }
 
@@ -145,10 +184,9 @@ func (s *sharding) decode(b []byte) (shard.Record, error) {
 	return r, err
 }
 
-// doubts is false while the process starts, since nothing shows a restore until the acceptors have answered.
 func (s *sharding) doubts(record []byte) bool {
 	r, err := s.decode(record)
-	return err == nil && s.tenure.Load() != 0 && s.self().Doubts(r)
+	return err == nil && s.self().Doubts(r)
 }
 
 func (s *sharding) table(ctx context.Context) (*shard.Table, error) {
@@ -234,6 +272,9 @@ func (s *sharding) refence(ctx context.Context, w *openWork, work func() (Work, 
 	if s == nil {
 		return nil
 	}
+	if began := w.Tenure.Load(); began != 0 && began != s.tenure.Load() { // it passed the fence before this process heard of a restore
+		return ErrWorkEnded
+	}
 	use, has := s.uses.Load(w)
 	if !has {
 		return nil
@@ -264,6 +305,8 @@ func (s *sharding) useOf(w *openWork) *slotUse {
 func (h *Host) tellTable() (reply steps.Reply, err error) {
 	if h.p.sharding == nil {
 		return reply, nil
+	} else if h.p.sharding.tenure.Load() == 0 {
+		return reply, errors.New("its store is still being checked")
 	}
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()

@@ -6,9 +6,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // A page's cursor begins with one of these.
@@ -40,6 +42,11 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 		if err := s.unfenced.drain(ctx, h.p); err != nil {
 			return nil, err
 		}
+		fallthrough
+	case shard.Receive:
+		if err := s.guardRows(h.p, guardWait); err != nil {
+			return nil, err
+		}
 	case shard.Settle: // the backup may be from before the first move
 		if err := s.unfenced.shutOut(h.p); err != nil {
 			return nil, err
@@ -65,19 +72,18 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 
 // change checks an order against the slots' records, and changes them together with the data.
 func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (result []byte, err error) {
-	records, err := tx.Lock(ctx, o.Range)
+	saved, err := tx.Lock(ctx, o.Range)
 	if err != nil {
 		return nil, err
 	}
-	for i, b := range records {
-		r, err := s.decode(b)
-		if err == nil {
-			r, err = s.self().Apply(o.Head, r)
+	was, records := make([]shard.Record, len(saved)), make([]shard.Record, len(saved))
+	for i, b := range saved {
+		if was[i], err = s.decode(b); err == nil {
+			records[i], err = s.self().Apply(o.Head, was[i])
 		}
 		if err != nil {
 			return nil, Declined(err.Error())
 		}
-		records[i] = r.Encode()
 	}
 	switch o.Op {
 	case shard.Receive:
@@ -88,19 +94,55 @@ func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (resu
 		result, err = exportPage(ctx, tx, o)
 	case shard.Import:
 		err = importPage(ctx, tx, o)
+	case shard.Give, shard.Disown:
+		result, err = noteCopied(ctx, tx, o.Range, was, records)
+	case shard.Take:
+		result, err = checkCopy(ctx, tx, o)
 	case shard.Drop:
-		drop := tx.DropRows
-		if d, ok := tx.(shard.Discarder); ok && o.Discard {
-			drop = d.DiscardRows
+		var stale []uint64
+		for i := 0; i < len(records) && !o.Discard; i++ {
+			stale = append(stale, was[i].Position)
 		}
-		if result, err = drop(ctx, o.Range, o.Data); len(result) > 0 {
+		if result, err = tx.DropRows(ctx, o.Range, stale, o.Data); len(result) > 0 {
 			return result, err // the records change with the last of the rows
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return result, tx.Put(ctx, o.Range, records)
+	for i, r := range records {
+		saved[i] = r.Encode()
+	}
+	return result, tx.Put(ctx, o.Range, saved)
+}
+
+// noteCopied lets the rows of new leftovers be deleted for as long as they stay as they are. Either they are a copy themselves,
+// or the other end of this switch is about to compare its copy with the digest that this returns.
+func noteCopied(ctx context.Context, tx shard.Tx, slots shard.Range, was, records []shard.Record) ([]byte, error) {
+	if !slices.ContainsFunc(was, func(r shard.Record) bool { return r.Phase != shard.Leftover }) {
+		return nil, nil
+	}
+	digest, err := tx.Digest(ctx, slots)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range was {
+		if r.Phase != shard.Leftover {
+			records[i].Position = digest.Slots[i]
+		}
+	}
+	return digest.Encode(), nil
+}
+
+// checkCopy returns the target's digest, by which the command knows that it has compared them.
+func checkCopy(ctx context.Context, tx shard.Tx, o shard.Order) ([]byte, error) {
+	digest, err := tx.Digest(ctx, o.Range)
+	if err != nil {
+		return nil, err
+	} else if err := digest.Check(o.Data); err != nil {
+		return nil, Declined(err.Error())
+	}
+	return digest.Encode(), nil
 }
 
 // checkEmpty catches a target that was made from a copy of the source, or that reads the source's own tables.
@@ -111,6 +153,9 @@ func checkEmpty(ctx context.Context, tx shard.Tx, slots shard.Range) error {
 	}
 	return err
 }
+
+// maxRowBytes is what the steps of one transaction can carry, less the rest of a page.
+const maxRowBytes = steps.MaxCalls*shard.PieceBytes - 2*shard.PageBytes
 
 // fillFor is how long a page that has room goes on being filled. It is a small part of a lease.
 const fillFor = 200 * time.Millisecond
@@ -126,7 +171,11 @@ func exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ []byte, err 
 			if page.Claims, page.Next = append(page.Claims, found...), nil; len(next) > 0 {
 				page.Next = append([]byte{keysCursor}, next...)
 			}
-		} else if page.Rows, next, err = tx.Rows(ctx, o.Range, page.Next[min(1, len(page.Next)):]); len(next) > 0 {
+		} else if page.Rows, next, err = tx.Rows(ctx, o.Range, page.Next[min(1, len(page.Next)):]); err != nil {
+			return nil, err
+		} else if i := slices.IndexFunc(page.Rows, func(r shard.Row) bool { return len(r.Value) > maxRowBytes }); i >= 0 {
+			return nil, Declined(fmt.Sprintf("the row %.60q of %v takes %d bytes, and a move can carry only %d: make it smaller", page.Rows[i].Key, o.Range, len(page.Rows[i].Value), maxRowBytes))
+		} else if len(next) > 0 {
 			page.Next = append([]byte{rowsCursor}, next...)
 			return page.Encode(), err
 		} else {

@@ -18,8 +18,7 @@ import (
 // parts that were held after that have ended, since nothing tells them from a shard's own.
 type unfencedParts struct {
 	mu       sync.Mutex
-	shutting chan error // has the result of an attempt that no order has yet reported
-	gaveUpAt time.Time  // when an attempt last reported a conflict
+	shutting lockingChange
 	shut     bool
 	listed   bool
 	left     []protocol.Part
@@ -46,31 +45,57 @@ func (u *unfencedParts) shutOut(p *Participant) error {
 // shutOutWait is how long an order waits for an attempt. That may be waiting for the order's own work, so it must outlive that.
 const shutOutWait = 50 * time.Millisecond
 
-// shutOutRest lets the service work between attempts that wait in vain, as they do throughout a dump.
-const shutOutRest = 15 * time.Second
-
 var errShuttingOut = errors.New("it is shutting out any replica from before the split")
 
 func (u *unfencedParts) shutOutLocked(p *Participant) error {
 	if u.shut || p.sharding.initial.Shard > 0 { // only the first has been a service without shards
 		return nil
 	}
-	if time.Since(u.gaveUpAt) < shutOutRest {
-		return errShuttingOut
-	} else if u.shutting == nil {
+	err := u.shutting.attempt(p, p.sharding.store.ShutOutReplicas, shutOutWait, errShuttingOut)
+	if err != errShuttingOut {
+		u.shut, u.listed = err == nil, false
+	}
+	return err
+}
+
+// guardWait is long enough for an order to see that the guard is there, as it usually is.
+const guardWait = time.Second
+
+var errGuarding = errors.New("it is waiting for the transactions that use its tables, so that it can guard them")
+
+func (s *sharding) guardRows(p *Participant, wait time.Duration) error {
+	return s.guarding.attempt(p, s.store.GuardRows, wait, errGuarding)
+}
+
+// A lockingChange is one to a store's tables, which waits for the transactions that use them, while new ones wait behind it.
+type lockingChange struct {
+	mu       sync.Mutex
+	result   chan error // of an attempt that has not been reported
+	gaveUpAt time.Time  // when one last reported a conflict
+}
+
+// changeRest lets the service work between attempts that wait in vain, as they do throughout a dump.
+const changeRest = 15 * time.Second
+
+// attempt returns unfinished if the change has not ended within the wait. It goes on, and a later call reports it.
+func (c *lockingChange) attempt(p *Participant, change func(context.Context) error, wait time.Duration, unfinished error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.gaveUpAt) < changeRest {
+		return unfinished
+	} else if c.result == nil {
 		result := make(chan error, 1)
-		u.shutting = result
-		go func() { result <- p.guard(func() error { return p.sharding.store.ShutOutReplicas(p.ctx) }) }()
+		c.result = result
+		go func() { result <- p.guard(func() error { return change(p.ctx) }) }()
 	}
 	select {
-	case err := <-u.shutting:
-		u.shutting, u.shut, u.listed = nil, err == nil, false
-		if errors.Is(err, ErrConflict) {
-			u.gaveUpAt = time.Now()
+	case err := <-c.result:
+		if c.result = nil; errors.Is(err, ErrConflict) {
+			c.gaveUpAt = time.Now()
 		}
 		return err
-	case <-time.After(shutOutWait):
-		return errShuttingOut
+	case <-time.After(wait):
+		return unfinished
 	}
 }
 

@@ -8,18 +8,21 @@
 // Package verify/model/shards checks that each is needed.
 //
 //  1. Fence. Work reads its slot's record in its own local transaction, and goes on only if the slot is open.
+//     The store does the same for each row that anybody writes.
 //  2. Drain. The source copies nothing until all work that found the slot open has ended. No timeout replaces this.
 //     Work from before the split found no slot, so the first move has the store refuse any more, and waits for all that it holds.
 //  3. Carry the keys. An idempotency key has a slot of its own, and its claims are copied with that slot's rows.
 //  4. Switch in one transaction. Each end checks that it is at the same position of the same move.
+//     The target must have the source's [Digest], and the source later deletes only rows that still have it.
 //  5. Reopen only through the record, which a prepared switch holds locked.
 //  6. Doubt a restored store. A record counts only in the store generation in which it was opened.
+//     The doubt is then written into the record, where the store's guard and every replica see it.
 //
 // The package has no sockets, files or clock.
 //
 //	slot.go      slots, and the names of shards
 //	record.go    what a store keeps of a slot, and order.go how that changes
-//	store.go     what a store must offer, and page.go what is copied
+//	store.go     what a store must offer, page.go what is copied, and digest.go how that is checked
 //	table.go     what a shard tells others, and map.go what they make of it
 //	redirect.go  the answer to work that came to the wrong shard
 //	plan.go      which slots to move or mend next

@@ -20,13 +20,17 @@ const (
 	Drain                 // at the source: see that the earlier work has ended
 	Export                // at the source: read the page at the cursor in Data, or more of it from Offset
 	Import                // at the target, in the same transaction: write the page whose last piece is Data
-	Give                  // at the source: give the slots to Owner
-	Take                  // at the target, in the same transaction: open them
+	Give                  // at the source: give the slots to Owner, and return the digest of their tables
+	Take                  // at the target, in the same transaction: open them, if the digest in Data is its own
 	Disown                // end any copy, so that the rows can be deleted
 	Drop                  // delete the rows from the cursor in Data on
 	Reopen                // give a move up
 	Settle                // after a restore: say who the owner is
+	Keep                  // after a restore: the owner has lost its copy, so leftover rows are no longer stale
 )
+
+// Emptied stands for the name of a move in a slot that a repair has opened without its rows, until the operator has been told.
+const Emptied = 1
 
 // An Order is one step of a transaction that changes some slots' records.
 type Order struct {
@@ -44,7 +48,7 @@ type Head struct {
 	Tenure         uint64 // for Settle: the store's, as read before the other shards were asked
 	Offset         uint32 // for Export
 	More           bool   // for Import: further pieces follow
-	Discard        bool   // for Drop: see [Discarder]
+	Discard        bool   // for Drop: the operator's word that rows may go which have no known copy
 }
 
 // Encode returns the order's bytes.
@@ -96,19 +100,43 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 	case Disown:
 		ok = r.Phase == Leftover || r.Phase == Receiving
 		enter(Leftover)
+		next.Position = r.stale()
 	case Drop:
-		ok = at(Leftover)
+		ok = r.Phase == Leftover && r.Move == o.Move
 		enter(Absent)
 	case Reopen:
 		ok = r.Phase.Owned() && r.Move == o.Move
-		enter(Open)
+		if enter(Open); o.Move == Emptied {
+			next.Move++ // any other name will do, but for the 0 of a record that no order has touched
+		}
 	case Settle:
 		ok, next = o.Tenure == s.Tenure && (o.Generation > r.Generation || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
+		if next.Phase == Leftover {
+			next.Position = r.stale()
+		} else if o.Generation > r.Generation || r.Move == Emptied {
+			next.Move = Emptied
+		}
+	case Keep:
+		if ok = true; r.Phase == Leftover {
+			next.Position = 0
+		}
 	}
 	if !ok {
 		return r, ErrOvertaken
 	}
 	return next, nil
+}
+
+// stale returns the digest of the rows that may be deleted if the slot is now another's. A restore takes generations back, so
+// their numbers do not show that the owner's rows came from these. But every owner's came from the first, which no order has touched.
+func (r Record) stale() uint64 {
+	switch {
+	case r.Phase == Leftover:
+		return r.Position
+	case r.Generation == 1 && r.Move == 0:
+		return Fenced
+	}
+	return 0
 }
 
 func (s Self) ownedBy(o Head) Record {

@@ -34,6 +34,16 @@ func (s Survey) Reopening() (Task, bool) {
 	})
 }
 
+// Emptied returns the next slots that a repair has opened without their rows, as the task which notes that the operator has been told.
+func (s Survey) Emptied() (Task, bool) {
+	return s.first(func(shard int, slot Slot) Head {
+		if e := s[shard].Entries[slot]; e.serves() && e.Move == Emptied {
+			return Head{Op: Reopen, Move: Emptied}
+		}
+		return Head{}
+	})
+}
+
 // Tidying returns the order that clears away what a move has left of one slot in one store, or the zero Head.
 func Tidying(e Entry) Head {
 	switch {

@@ -11,7 +11,7 @@ import (
 // A Phase is how a slot stands in one store.
 type Phase uint8
 
-// The phases. The store owns the slot in the last three.
+// The phases. The store owns the slot in the last four.
 const (
 	Absent    Phase = iota // it has none of the slot's rows
 	Leftover               // it may have some, which are to be deleted
@@ -19,6 +19,7 @@ const (
 	Open                   // it takes work
 	Closed                 // it takes no new work
 	Drained                // and all the earlier work has ended
+	Doubted                // it was one of those three when the store was restored, and takes no write until a repair
 )
 
 // Owned reports whether the store has the slot's true data.
@@ -32,7 +33,7 @@ type Record struct {
 	Holder     uint64 // see [Self]
 	Tenure     uint64 // the store's when the slot was opened here; 0 stands for that in which it became a shard
 	Move       uint64 // the random name of the move that is under way
-	Position   uint64 // how many pages that move has copied
+	Position   uint64 // how many pages that move has copied; in a leftover, the [Digest] of the rows that may be deleted
 }
 
 const (
@@ -51,7 +52,7 @@ func (r Record) Encode() []byte {
 
 // DecodeRecord is the inverse of [Record.Encode]. Every part calls it, so it does without reflection.
 func DecodeRecord(b []byte) (Record, error) {
-	if len(b) != recordBytes || b[0] != recordVersion || Phase(b[1]) > Drained {
+	if len(b) != recordBytes || b[0] != recordVersion || Phase(b[1]) > Doubted {
 		return Record{}, ErrMalformed
 	}
 	be := binary.BigEndian
@@ -81,7 +82,9 @@ func (s Self) Initial() Record {
 }
 
 // Doubts reports whether the store may have given the slot up in a past that it has lost.
-func (s Self) Doubts(r Record) bool { return r.Phase.Owned() && r.Tenure != s.Tenure }
+func (s Self) Doubts(r Record) bool {
+	return r.Phase == Doubted || r.Phase.Owned() && r.Tenure != s.Tenure
+}
 
 // Admit is the fence. It returns nil if work may use the slot, and otherwise [ErrDoubt] or a [Redirect].
 func (s Self) Admit(slot Slot, r Record) error {
@@ -98,7 +101,7 @@ func (s Self) Admit(slot Slot, r Record) error {
 var ErrDoubt = errors.New("this shard's store was restored or replaced, so it serves no slot until `keelwright shard repair` has compared it with the others")
 
 // ErrNotServed is the answer of a shard that cannot know whether it has been restored.
-var ErrNotServed = errors.New("nothing was changed: a shard knows which slots are its own only while it is served, so update it after keelwright.Start, and before the service ends")
+var ErrNotServed = errors.New("nothing was changed: a shard knows which slots are its own only while it is served, so use it after keelwright.Start, and before the service ends")
 
 // ErrMoving is a shard's answer to a pause, which would stop a move with some rows in two stores.
 var ErrMoving = errors.New("may have rows that another shard has too: let `keelwright shard add` finish first, or after a restore `keelwright shard repair`")

@@ -4,10 +4,15 @@ import "context"
 
 // A Store can be a shard.
 type Store interface {
-	// InitSlots gives the record to every slot that has none.
-	InitSlots(ctx context.Context, record []byte) error
+	// InitSlots readies the store to be the shard of that name, and gives the record to every slot that has none.
+	InitSlots(ctx context.Context, name string, record []byte) error
 	// ReadSlots returns the committed record of every slot, in order. It takes no lock.
 	ReadSlots(ctx context.Context) ([][]byte, error)
+	// SwapSlots replaces the record of each of the slots that has the old one. It waits for work that has one locked, or reports a conflict.
+	SwapSlots(ctx context.Context, slots Range, old, record []byte) error
+	// GuardRows has the store refuse every write to a row whose slot it does not serve, whoever makes it, and has a drain wait for
+	// every other. It waits for the writes that came before. It declines if the store cannot tell whose each row is.
+	GuardRows(ctx context.Context) error
 	// ShutOutReplicas keeps every process that has not called InitSlots from holding a further part, for good, whatever its
 	// release and wherever it has been paused. It may report a conflict while any work is open, or any part is held.
 	ShutOutReplicas(ctx context.Context) error
@@ -21,8 +26,9 @@ type DirectStore interface {
 
 // A Server tells a [DirectStore] whether it has been restored, which only the acceptors know.
 type Server struct {
-	Await  func(context.Context) error // waits until they have answered
-	Doubts func(record []byte) bool    // is [Self.Doubts] from then on
+	Await     func(context.Context) error // waits until they have admitted the store, and fails once the service has ended
+	AwaitRead func() error                // is the same with a limit of its own, and passes after an orderly end
+	Doubts    func(record []byte) bool    // is [Self.Doubts] from then on
 }
 
 // A Row is one of a slot's rows or claims, in a form that only its kind of store reads.
@@ -39,7 +45,7 @@ type Tx interface {
 	Share(ctx context.Context, slot Slot) ([]byte, error)
 	// Lock returns the slots' latest committed records, and keeps every other Lock out for as long.
 	Lock(ctx context.Context, slots Range) ([][]byte, error)
-	// Put replaces records that the work has locked.
+	// Put replaces records that the work has locked. It must follow PutRows and the last DropRows.
 	Put(ctx context.Context, slots Range, records [][]byte) error
 	// Drain reports a conflict while other work shares one of the slots.
 	Drain(ctx context.Context, slots Range) error
@@ -49,17 +55,14 @@ type Tx interface {
 	Rows(ctx context.Context, slots Range, cursor []byte) (rows []Row, next []byte, err error)
 	// PutRows adds rows that another shard's Rows has returned.
 	PutRows(ctx context.Context, slots Range, rows []Row) error
-	// DropRows deletes some of the slots' rows, and returns the cursor for the rest.
-	DropRows(ctx context.Context, slots Range, cursor []byte) (next []byte, err error)
+	// Digest sums up the slots' rows.
+	Digest(ctx context.Context, slots Range) (Digest, error)
+	// DropRows deletes some of the slots' rows, and returns the cursor for the rest. Unless stale is nil, it declines
+	// if a slot has rows, and another digest than that.
+	DropRows(ctx context.Context, slots Range, stale []uint64, cursor []byte) (next []byte, err error)
 
 	// Claims returns the first few committed claims whose keys are above after and at most last, in order.
 	Claims(ctx context.Context, after, last []byte) ([]Row, error)
 	// PutClaims adds claims, or replaces them. Each is then kept for a whole retention.
 	PutClaims(ctx context.Context, claims []Row) error
-}
-
-// A Discarder is a [Tx] whose DropRows refuses rows that may have no other copy.
-type Discarder interface {
-	// DiscardRows is DropRows on an operator's word, and deletes those too.
-	DiscardRows(ctx context.Context, slots Range, cursor []byte) (next []byte, err error)
 }

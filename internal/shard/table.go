@@ -8,13 +8,13 @@ type Entry struct {
 	Doubt      bool
 	Owner      uint16
 	Generation uint64
-	Move       uint64 // while the slot is closed
+	Move       uint64 // while the slot is closed, or if it is [Emptied]
 }
 
 // Entry describes a record.
 func (s Self) Entry(r Record) Entry {
 	e := Entry{Phase: r.Phase, Doubt: s.Doubts(r), Owner: r.Owner, Generation: r.Generation}
-	if r.Phase > Open {
+	if r.Phase > Open || r.Move == Emptied {
 		e.Move = r.Move
 	}
 	return e

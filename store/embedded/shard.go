@@ -16,7 +16,8 @@ import (
 
 // WithShardKey tells a shard which key of [keelwright.By] each of its own keys belongs to, as "customer-7" for
 // "customer-7/balance". Without it they are the same. A shard moves rows by that, and refuses a handler any row
-// that is in another slot than its caller's key. Every shard of a service must have the same function, for good.
+// that is in another slot than its caller's key. Every shard of a service must have the same function, for good. A shard does not
+// start if the function puts one of its first million rows in a slot that it does not have.
 func WithShardKey(by func(key string) string) Option { return func(s *settings) { s.shardKey = by } }
 
 // ErrOtherShard is the error of [DB.Get], [DB.Count] and [DB.Update] for a key that another shard owns.
@@ -27,7 +28,6 @@ var (
 	_ shard.Store       = (*DB)(nil)
 	_ shard.DirectStore = (*DB)(nil)
 	_ shard.Work        = (*work)(nil)
-	_ shard.Discarder   = slotTx{}
 )
 
 // A slot has two of the rows in kept.go. One has its record. Work shares the other, so that a slot which is
@@ -52,10 +52,12 @@ func (db *DB) slotOf(key string) shard.Slot {
 }
 
 // InitSlots is for [keelwright.Serve].
-func (db *DB) InitSlots(ctx context.Context, record []byte) error {
+func (db *DB) InitSlots(ctx context.Context, name string, record []byte) error {
 	db.isShard.Store(true)
-	if records, err := db.ReadSlots(ctx); len(records) > 0 || err != nil {
+	if records, err := db.ReadSlots(ctx); err != nil {
 		return err
+	} else if len(records) > 0 {
+		return db.checkShardKey(name, records)
 	}
 	return db.update(ctx, keptService, func(tx *Tx) error {
 		initial, err := shard.DecodeRecord(record)
@@ -65,6 +67,50 @@ func (db *DB) InitSlots(ctx context.Context, record []byte) error {
 		return tx.putRecords(1, slices.Repeat([][]byte{record}, shard.Slots))
 	})
 }
+
+// checkedRows bounds the rows that a start looks at, and so its time, to about half a second.
+const checkedRows = 1 << 20
+
+// checkShardKey fails if the function of [WithShardKey] is not the one by which the rows were placed. Callers would look for them elsewhere.
+func (db *DB) checkShardKey(name string, records [][]byte) error {
+	var absent [shard.Slots + 1]bool
+	for i, b := range records {
+		r, err := shard.DecodeRecord(b)
+		absent[i+1] = err == nil && r.Phase == shard.Absent
+	}
+	if !slices.Contains(absent[:], true) {
+		return nil
+	}
+	var cursor []byte
+	for range checkedRows / scanRows {
+		strays, next, err := db.scan(name, cursor, nil, func(key []byte) bool { return absent[db.slotOf(string(key))] })
+		if len(strays) > 0 {
+			return fmt.Errorf("%w: WithShardKey puts its key %.60q in another shard's slot. Nothing was changed: give it the function that it had when its slots moved",
+				keelwright.ErrWrongStore, strays[0].Key)
+		} else if cursor = next; next == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SwapSlots is for [keelwright.Serve].
+func (db *DB) SwapSlots(ctx context.Context, slots shard.Range, old, record []byte) error {
+	return db.update(ctx, keptService, func(tx *Tx) (err error) {
+		for slot := slots.First; slot <= slots.Last && err == nil; slot++ {
+			err = tx.withRow(keptService, recordKeys[slot], exclusive, func(c *claim) error {
+				if bytes.Equal(c.row.value, old) {
+					c.written, c.value = true, bytes.Clone(record)
+				}
+				return nil
+			})
+		}
+		return err
+	})
+}
+
+// GuardRows is for [keelwright.Serve]. Every use of a row is checked already.
+func (db *DB) GuardRows(context.Context) error { return nil }
 
 // ShutOutReplicas is for [keelwright.Serve]. There are none, since only one process can open the store.
 func (db *DB) ShutOutReplicas(context.Context) error { return nil }
@@ -125,7 +171,7 @@ func holderOf(r shard.Record, service string) (name string, found bool) {
 func (db *DB) checkOwned(record []byte) error {
 	if r, _ := shard.DecodeRecord(record); !r.Phase.Owned() {
 		return ErrOtherShard
-	} else if s := db.server.Load(); s != nil && s.Doubts(record) {
+	} else if s := db.server.Load(); r.Phase == shard.Doubted || s != nil && s.Doubts(record) {
 		return shard.ErrDoubt
 	} else if r.Phase == shard.Drained { // the switch may have committed
 		return keelwright.ErrConflict
@@ -138,6 +184,8 @@ func (db *DB) owned(service, key string) (row state, err error) {
 	service, sharded, err := db.shardOf(service)
 	if err == nil && !sharded {
 		return db.committed(service, key)
+	} else if s := db.server.Load(); err == nil && s != nil {
+		err = s.AwaitRead()
 	}
 	for before := []byte(nil); err == nil; {
 		now, failed := db.committed(keptService, recordKeys[db.slotOf(key)])
@@ -267,12 +315,19 @@ func (t slotTx) PutRows(ctx context.Context, slots shard.Range, rows []shard.Row
 	})
 }
 
-func (t slotTx) DropRows(ctx context.Context, slots shard.Range, cursor []byte) ([]byte, error) {
-	return t.drop(ctx, slots, cursor, (*Tx).checkAccountedFor)
+func (t slotTx) Digest(_ context.Context, slots shard.Range) (shard.Digest, error) {
+	return shard.Digest{Slots: slices.Repeat([]uint64{shard.Fenced}, slots.Len())}, nil
 }
 
-func (t slotTx) DiscardRows(ctx context.Context, slots shard.Range, cursor []byte) ([]byte, error) {
-	return t.drop(ctx, slots, cursor, func(*Tx, []byte) error { return nil })
+func (t slotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64, cursor []byte) ([]byte, error) {
+	return t.drop(ctx, slots, cursor, func(tx *Tx, key []byte) error {
+		if stale == nil {
+			return nil
+		} else if stale[t.db.slotOf(string(key))-slots.First] != shard.Fenced {
+			return keelwright.Decline(shard.Uncopied, fmt.Sprintf("one is %.40q", key))
+		}
+		return tx.checkAccountedFor(key)
+	})
 }
 
 func (t slotTx) drop(ctx context.Context, slots shard.Range, cursor []byte, check func(tx *Tx, key []byte) error) ([]byte, error) {

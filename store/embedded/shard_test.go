@@ -14,7 +14,7 @@ func TestSlotsDoNotExpireAsClaimsDo(t *testing.T) {
 		t.Fatal(err)
 	}
 	ctx := t.Context()
-	err = errors.Join(db.InitSlots(ctx, shard.Self{}.Initial().Encode()),
+	err = errors.Join(db.InitSlots(ctx, "billing", shard.Self{}.Initial().Encode()),
 		db.update(ctx, keptService, func(tx *Tx) error { return tx.Add(ageKey, time.Hour.Milliseconds()) }))
 	_, writeErr := db.writeBehind()
 	err = errors.Join(err, writeErr, db.ExpireClaims(ctx, time.Minute))

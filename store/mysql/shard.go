@@ -27,7 +27,7 @@ type SlotCopier interface {
 // A SlotRow is a row of any of a service's tables, in a form of its own. Its key is unique among them all, and not empty.
 type SlotRow struct{ Key, Value []byte }
 
-// WithSlotCopier gives a shard its copier. Without one it serves the slots that it has, and none can move.
+// WithSlotCopier gives a shard its copier. Without one, and [WithShardedTable], it serves the slots that it has, and none can move.
 func WithSlotCopier(c SlotCopier) Option { return func(s *settings) { s.copier = c } }
 
 var (
@@ -37,14 +37,15 @@ var (
 
 var slotStatements = sqlwork.SlotStatements{
 	Literal: `X'%x'`,
-	Share:   `SELECT value FROM keelwright_claim WHERE k = ? LIMIT 1 LOCK IN SHARE MODE`,
-	Lock:    `SELECT k, value FROM keelwright_claim FORCE INDEX (PRIMARY) WHERE k IN (%s) ORDER BY k FOR UPDATE`,
+	Share:   `SELECT value FROM keelwright_claim WHERE k = UNHEX(?) LIMIT 1 LOCK IN SHARE MODE`,
+	Update:  `UPDATE keelwright_claim FORCE INDEX (PRIMARY)`,
+	Lock:    `SELECT k, value FROM keelwright_claim FORCE INDEX (PRIMARY) WHERE k IN (%s) ORDER BY k LIMIT 1024 FOR UPDATE`,
 	Add:     `INSERT IGNORE INTO keelwright_claim VALUES %s`,
 	Put:     `INSERT INTO keelwright_claim VALUES %s ON DUPLICATE KEY UPDATE value = VALUES(value), stamp = VALUES(stamp)`,
 }
 
 // InitSlots is for [keelwright.Serve].
-func (s *Store) InitSlots(ctx context.Context, record []byte) error {
+func (s *Store) InitSlots(ctx context.Context, _ string, record []byte) error {
 	s.isShard.Store(true)
 	return slotStatements.Init(ctx, s.outcomes, record)
 }
@@ -52,6 +53,11 @@ func (s *Store) InitSlots(ctx context.Context, record []byte) error {
 // ReadSlots is for [keelwright.Serve].
 func (s *Store) ReadSlots(ctx context.Context) ([][]byte, error) {
 	return slotStatements.Read(ctx, s.outcomes)
+}
+
+// SwapSlots is for [keelwright.Serve].
+func (s *Store) SwapSlots(ctx context.Context, slots shard.Range, old, record []byte) error {
+	return slotStatements.Swap(ctx, s.outcomes, slots, old, record)
 }
 
 // An overflow is an error in every sql_mode, as a missing default is not, and its message quotes the expression. MariaDB tries that on

@@ -214,7 +214,7 @@ func (r *surveyor) readCode() {
 		r.flavor.routines,
 		`SELECT 'view', table_schema, table_name, view_definition FROM information_schema.views WHERE table_schema` + notTheServers,
 		`SELECT 'trigger', event_object_schema, event_object_table, COALESCE(action_statement, '') FROM information_schema.triggers
-			WHERE event_object_schema` + notTheServers,
+			WHERE trigger_name NOT LIKE '` + guardPrefix + `%' AND event_object_schema` + notTheServers,
 	} {
 		r.read(query, []any{&kind, &database, &name, &text}, func() {
 			s := source{add(&object{database: database, name: split(name)}), wordsOf(text), unknown, kind}

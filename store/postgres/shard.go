@@ -22,7 +22,8 @@ var (
 // FOR SHARE. A lock on the key alone lets the record change, and keeps out only the drain. A prepared transaction keeps it.
 var slotStatements = sqlwork.SlotStatements{
 	Literal: `decode('%x', 'hex')`,
-	Share:   `SELECT value FROM keelwright_claim WHERE k = $1 FOR KEY SHARE`,
+	Share:   `SELECT value FROM keelwright_claim WHERE k = decode($1::text, 'hex') FOR KEY SHARE`,
+	Update:  `UPDATE keelwright_claim`,
 	Lock:    `SELECT k, value FROM keelwright_claim WHERE k IN (%s) ORDER BY k FOR NO KEY UPDATE`,
 	Add:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT DO NOTHING`,
 	Put:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT (k) DO UPDATE SET value = excluded.value, stamp = excluded.stamp`,
@@ -38,7 +39,7 @@ func (s *Store) outsideWork(f func(sqlwork.Querier) error) error {
 }
 
 // InitSlots is for [keelwright.Serve].
-func (s *Store) InitSlots(ctx context.Context, record []byte) error {
+func (s *Store) InitSlots(ctx context.Context, _ string, record []byte) error {
 	s.isShard.Store(true)
 	return s.outsideWork(func(db sqlwork.Querier) error { return slotStatements.Init(ctx, db, record) })
 }
@@ -52,6 +53,14 @@ func (s *Store) ReadSlots(ctx context.Context) (records [][]byte, err error) {
 	return records, err
 }
 
+// SwapSlots is for [keelwright.Serve].
+func (s *Store) SwapSlots(ctx context.Context, slots shard.Range, old, record []byte) error {
+	return s.outsideWork(func(db sqlwork.Querier) error { return slotStatements.Swap(ctx, db, slots, old, record) })
+}
+
+// limitLockWait goes before a change to a table, since new work waits behind that.
+var limitLockWait = fmt.Sprintf(`SELECT set_config('lock_timeout', '%ds', true)`, sqlwork.ShutOutSeconds)
+
 // Its lock waits for every transaction that has a fence row. See [sqlwork.ShutOut].
 const shutOut = `ALTER TABLE keelwright_fence ALTER vetoed SET DEFAULT '` + sqlwork.ShutOut + `'::text::bool`
 
@@ -64,7 +73,7 @@ func (s *Store) ShutOutReplicas(ctx context.Context) error {
 	if err := s.durably(ctx, &look); err != nil || done {
 		return err
 	}
-	alter.Queue(fmt.Sprintf(`SELECT set_config('lock_timeout', '%ds', true)`, sqlwork.ShutOutSeconds)) // new work waits behind it
+	alter.Queue(limitLockWait)
 	alter.Queue(shutOut)
 	err := s.durably(ctx, &alter)
 	if sqlState(err) == noPrivilege {
@@ -77,13 +86,16 @@ func (s *Store) ShutOutReplicas(ctx context.Context) error {
 
 // Slots implements [shard.Work].
 func (w *work) Slots() shard.Tx {
-	t := &slotTx{sqlwork.SlotTx{SlotStatements: slotStatements, Session: w.Session, Before: w.asTheStore, Outside: w.store.outsideWork}}
+	t := &slotTx{SlotTx: sqlwork.SlotTx{SlotStatements: slotStatements, Session: w.Session, Before: w.asTheStore, Outside: w.store.outsideWork}}
 	t.Copier = t
 	return t
 }
 
 // A slotTx copies by three functions that the application has created in the store's schema, whatever its own language.
-type slotTx struct{ sqlwork.SlotTx }
+type slotTx struct {
+	sqlwork.SlotTx
+	exact bool // once exactText has run
+}
 
 func (t *slotTx) Drain(ctx context.Context, slots shard.Range) error {
 	_, err := t.ForSlots(ctx, drainSlots, slots)
@@ -91,7 +103,7 @@ func (t *slotTx) Drain(ctx context.Context, slots shard.Range) error {
 }
 
 func (t *slotTx) Read(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error) {
-	return t.call(ctx, `SELECT key, data::text FROM keelwright_read_slots($1::int, $2::int) WHERE key COLLATE "C" >= $3 OR key IS NULL ORDER BY key COLLATE "C" LIMIT $4`,
+	return t.Call(ctx, `SELECT key, data::text FROM keelwright_read_slots($1::int, $2::int) WHERE key COLLATE "C" >= $3 OR key IS NULL ORDER BY key COLLATE "C" LIMIT $4`,
 		int(slots.First), int(slots.Last), from, limit)
 }
 
@@ -100,17 +112,28 @@ func (t *slotTx) Write(ctx context.Context, rows []shard.Row) error {
 	for _, row := range rows {
 		keys, data = append(keys, string(row.Key)), append(data, string(row.Value))
 	}
-	_, err := t.call(ctx, `SELECT '', keelwright_write_row(key, data::jsonb)::text FROM unnest($1::text[], $2::text[]) AS given (key, data)`, keys, data)
+	_, err := t.Call(ctx, `SELECT '', keelwright_write_row(key, data::jsonb)::text FROM unnest($1::text[], $2::text[]) AS given (key, data)`, keys, data)
 	return err
 }
 
 func (t *slotTx) Delete(ctx context.Context, slots shard.Range) error {
-	_, err := t.call(ctx, `SELECT '', keelwright_delete_slots($1::int, $2::int)::text`, int(slots.First), int(slots.Last))
+	_, err := t.Call(ctx, `SELECT '', keelwright_delete_slots($1::int, $2::int)::text`, int(slots.First), int(slots.Last))
 	return err
 }
 
-// call declines for an error that is the function's own, so that the command stops and shows it.
-func (t *slotTx) call(ctx context.Context, query string, args ...any) ([]shard.Row, error) {
+// exactText makes a value's text say all of it, and be the same in every shard, until the work ends. A move's work runs nothing else.
+// Rows that a policy would hide would be left behind, so such a policy is an error.
+const exactText = `SELECT name, set_config(name, value, true) FROM (VALUES ('extra_float_digits', '3'), ('TimeZone', 'UTC'), ('DateStyle', 'ISO, MDY'),
+	('IntervalStyle', 'postgres'), ('bytea_output', 'hex'), ('lc_monetary', 'C'), ('xmloption', 'content'), ('array_nulls', 'on'), ('row_security', 'off')) AS s (name, value)`
+
+// Call declines for an error that is the function's own, so that the command stops and shows it.
+func (t *slotTx) Call(ctx context.Context, query string, args ...any) ([]shard.Row, error) {
+	if !t.exact {
+		if _, err := t.Query(ctx, exactText); err != nil {
+			return nil, err
+		}
+		t.exact = true
+	}
 	rows, err := t.Query(ctx, query, args...)
 	if state := sqlState(err); state != "" && !errors.Is(err, keelwright.ErrConflict) {
 		switch state[:2] {

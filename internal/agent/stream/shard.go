@@ -44,13 +44,23 @@ func (h ShardHosts) of(service, number string) string {
 // The agent's store is a shard as its records are.
 
 // InitSlots implements [shard.Store].
-func (s *store) InitSlots(ctx context.Context, record []byte) error {
-	return s.WorkStore.(shard.Store).InitSlots(ctx, record)
+func (s *store) InitSlots(ctx context.Context, name string, record []byte) error {
+	return s.WorkStore.(shard.Store).InitSlots(ctx, name, record)
 }
 
 // ReadSlots implements [shard.Store].
 func (s *store) ReadSlots(ctx context.Context) ([][]byte, error) {
 	return s.WorkStore.(shard.Store).ReadSlots(ctx)
+}
+
+// SwapSlots implements [shard.Store].
+func (s *store) SwapSlots(ctx context.Context, slots shard.Range, old, record []byte) error {
+	return s.WorkStore.(shard.Store).SwapSlots(ctx, slots, old, record)
+}
+
+// GuardRows implements [shard.Store].
+func (s *store) GuardRows(ctx context.Context) error {
+	return s.WorkStore.(shard.Store).GuardRows(ctx)
 }
 
 // ShutOutReplicas implements [shard.Store].

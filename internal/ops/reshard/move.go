@@ -52,9 +52,12 @@ func (m *Mover) move(ctx context.Context, move shard.Move) (closed, copying time
 		}
 	}
 	err = m.transact(ctx, func(ctx context.Context) error {
-		_, err := m.order(ctx, move.From, shard.Give, head, nil)
+		digest, err := m.order(ctx, move.From, shard.Give, head, nil)
 		if err == nil {
-			_, err = m.order(ctx, move.To, shard.Take, head, nil)
+			digest, err = m.order(ctx, move.To, shard.Take, head, digest)
+		}
+		if err == nil && len(digest) == 0 {
+			return final{shard.ErrNoDigest}
 		}
 		return err
 	})

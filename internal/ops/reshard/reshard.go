@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 type Mover struct {
 	Client  *keelwright.Client // whose name is [shard.Mover]
 	Service string
-	Discard bool                             // is the operator's word for a [shard.Discarder]
+	Discard bool                             // is the operator's word that rows may be deleted which have no known copy
 	Report  func(format string, args ...any) // is told of progress, a line at a time
 }
 
@@ -107,7 +108,9 @@ func sleep(ctx context.Context, d time.Duration) {
 func (m *Mover) Spread(ctx context.Context, shards int) error {
 	batch := 1
 	return m.persist(ctx, shards, func(s shard.Survey) (bool, error) {
-		if task, has := s.Tidy(); has {
+		if task, has := s.Emptied(); has {
+			return false, m.tellEmptied(ctx, s, task)
+		} else if task, has := s.Reopening(); has {
 			return false, m.carryOut(ctx, task)
 		}
 		open := 0
@@ -119,6 +122,9 @@ func (m *Mover) Spread(ctx context.Context, shards int) error {
 		}
 		if open != shard.Slots {
 			return false, fmt.Errorf("%d of %d slots are open; if a shard has been restored, run `keelwright shard repair`", open, shard.Slots)
+		}
+		if task, has := s.Tidy(); has { // only now, since a leftover may be all that remains of a slot without an owner
+			return false, m.carryOut(ctx, task)
 		}
 		move, left := s.Balance(batch)
 		if left == 0 {
@@ -149,13 +155,15 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 			return false, nil
 		}
 		task, has := s.Mend()
-		if !has {
+		if emptied, untold := s.Emptied(); untold {
+			return false, m.tellEmptied(ctx, s, emptied)
+		} else if !has {
 			if d := s.Dispute(); d != tenures.Dispute() {
 				return false, nil
 			} else if d.Slot.Valid() {
 				return false, final{fmt.Errorf("%[1]s serves slot %[2]d, but a restored shard says that it belongs to %[3]s, so each may have commits that the other lacks. "+
 					"Such slots were left as they are. To keep the rows of %[1]s, put back the store that the last restore replaced. "+
-					"To DELETE them, restart %[1]s with its next KEELWRIGHT_STORE_GENERATION. Then run this again", m.name(d.Server), d.Slot, m.name(d.Latest))}
+					"To give them up, start %[1]s in a new generation, as docs/guides/restoring.md says of a store that is not refused. Then run this again", m.name(d.Server), d.Slot, m.name(d.Latest))}
 			}
 			if task, has = s.Tidy(); !has {
 				m.Report("every slot of %s has one owner", m.Service)
@@ -169,11 +177,22 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 		switch name := m.name(task.Shard); {
 		case int(task.Owner) != task.Shard:
 			m.Report("%s had given %v to %s", name, task.Range, m.name(int(task.Owner)))
-		case s[task.Shard].Entries[task.First].Generation < task.Generation:
-			m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without some or all of their rows and keys", name, task.Range)
-		default:
+		case s[task.Shard].Entries[task.First].Generation == task.Generation:
 			m.Report("%s serves %v again", name, task.Range)
 		}
 		return false, nil
 	})
+}
+
+// tellEmptied names slots that were opened without their rows. Their records say so until it has, so no failure hides them.
+func (m *Mover) tellEmptied(ctx context.Context, s shard.Survey, task shard.Task) error {
+	m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without some or all of their rows and keys", m.name(task.Shard), task.Range)
+	for n, t := range s {
+		if slices.ContainsFunc(t.Entries[task.First:task.Last+1], func(e shard.Entry) bool { return e.Phase == shard.Leftover }) {
+			if _, err := m.commit(ctx, n, shard.Keep, task.Head, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return m.carryOut(ctx, task)
 }

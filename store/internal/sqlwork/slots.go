@@ -8,6 +8,7 @@ import (
 	"context"
 	"database/sql"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -19,9 +20,12 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
+// SlotPrefix is followed by a slot's two bytes in the key of its record.
+const SlotPrefix = "keelwright: the record of slot"
+
 // A shard keeps each slot's record in keelwright_claim, under a key that no hash will be, and with a stamp that never expires.
 func slotKey(slot shard.Slot) []byte {
-	return binary.BigEndian.AppendUint16([]byte("keelwright: the record of slot"), uint16(slot))
+	return binary.BigEndian.AppendUint16([]byte(SlotPrefix), uint16(slot))
 }
 
 // ShutOut is in the error of a process that does not know that its store is a shard. Every release puts a row in keelwright_fence before
@@ -41,7 +45,8 @@ const pageRows = 500
 // SlotStatements are a store's SQL for its slots. A list is of literals, or of rows of them.
 type SlotStatements struct {
 	Literal string // a format for bytes
-	Share   string // takes a key
+	Share   string // takes a key in hexadecimal, since MariaDB may convert a parameter to the connection's character set
+	Update  string // begins a statement that locks only the rows whose keys it lists
 	// These are formats for a list: of keys, of (k, value, stamp) to add unless they are there, and of the same to add or replace.
 	Lock, Add, Put string
 }
@@ -118,6 +123,12 @@ func (s SlotStatements) Read(ctx context.Context, db Querier) ([][]byte, error) 
 	return valuesOf(ReadRows(ctx, db, s.between(slotKey(0), slotKey(shard.Slots), shard.Slots)))
 }
 
+// Swap is [shard.Store.SwapSlots].
+func (s SlotStatements) Swap(ctx context.Context, db Querier, slots shard.Range, old, record []byte) error {
+	_, err := db.ExecContext(ctx, fmt.Sprintf(s.Update+` SET value = `+s.Literal+` WHERE k IN (%s) AND value = `+s.Literal, record, s.keys(slots), old))
+	return err
+}
+
 func (s SlotStatements) between(after, last []byte, limit int) string {
 	return fmt.Sprintf(`SELECT k, value FROM keelwright_claim WHERE k > `+s.Literal+` AND k <= `+s.Literal+` ORDER BY k LIMIT %d`, after, last, limit)
 }
@@ -128,6 +139,15 @@ type Copier interface {
 	Read(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error)
 	Write(ctx context.Context, rows []shard.Row) error
 	Delete(ctx context.Context, slots shard.Range) error
+
+	// The rest do not go through the application's code.
+
+	// Call is [SlotTx.Query], but declines for an error that trying again would not mend.
+	Call(ctx context.Context, query string, args ...any) ([]shard.Row, error)
+	// Tables returns the tables that the application has declared to be sharded.
+	Tables(ctx context.Context) ([]Table, error)
+	// Deleted returns a count that rises with each row which the work deletes, in any table.
+	Deleted(ctx context.Context) (int64, error)
 }
 
 // SlotTx is all of a [shard.Tx] but Drain.
@@ -160,7 +180,7 @@ func (t SlotTx) ForSlots(ctx context.Context, format string, slots shard.Range) 
 // Share implements [shard.Tx], as do the methods below.
 func (t SlotTx) Share(ctx context.Context, slot shard.Slot) (record []byte, err error) {
 	err = t.Session.useAsStore(ctx, t.Before, func(ctx context.Context, conn *sql.Conn) error {
-		return conn.QueryRowContext(ctx, t.SlotStatements.Share, slotKey(slot)).Scan(&record)
+		return conn.QueryRowContext(ctx, t.SlotStatements.Share, hex.EncodeToString(slotKey(slot))).Scan(&record)
 	})
 	if errors.Is(err, sql.ErrNoRows) { // a drain has replaced the row
 		return nil, keelwright.ErrConflict
@@ -216,7 +236,9 @@ func (t SlotTx) Rows(ctx context.Context, slots shard.Range, cursor []byte) (_ [
 
 // PutRows reads the rows back, since the source will delete its own.
 func (t SlotTx) PutRows(ctx context.Context, slots shard.Range, rows []shard.Row) error {
-	if err := t.Copier.Write(ctx, rows); err != nil {
+	if err := t.passGuard(ctx, slots); err != nil {
+		return err
+	} else if err := t.Copier.Write(ctx, rows); err != nil {
 		return err
 	}
 	written, err := t.Copier.Read(ctx, slots, string(rows[0].Key), len(rows))
@@ -224,15 +246,4 @@ func (t SlotTx) PutRows(ctx context.Context, slots shard.Range, rows []shard.Row
 		return keelwright.Decline("the rows from %.60q on did not read back as they were given, so the function that writes a row is wrong", rows[0].Key)
 	}
 	return err
-}
-
-func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, _ []byte) (next []byte, _ error) {
-	if err := t.Copier.Delete(ctx, slots); err != nil {
-		return nil, err
-	}
-	left, err := t.Copier.Read(ctx, slots, "", 1)
-	if err == nil && len(left) > 0 {
-		return nil, keelwright.Decline("the function that deletes a slot's rows has left %.60q", left[0].Key)
-	}
-	return nil, err
 }

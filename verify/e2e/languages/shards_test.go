@@ -13,6 +13,8 @@ import (
 // copying has the functions by which a schema's rows move. It works out a key's slot in SQL.
 const copying = `
 CREATE VIEW %[1]s.placed AS SELECT *, (get_byte(h, 0) << 2 | (get_byte(h, 1) >> 6)) + 1 AS slot FROM %[1]s.counts, sha256(convert_to(k, 'UTF8')) AS h;
+CREATE FUNCTION %[1]s.keelwright_slot(%[1]s.counts) RETURNS int LANGUAGE sql IMMUTABLE AS
+	$$SELECT (get_byte(h, 0) << 2 | (get_byte(h, 1) >> 6)) + 1 FROM sha256(convert_to($1.k, 'UTF8')) AS h$$;
 CREATE FUNCTION %[1]s.keelwright_read_slots(first int, last int) RETURNS TABLE (key text, data jsonb) LANGUAGE sql STABLE AS
 	'SELECT k, to_jsonb(n) FROM %[1]s.placed WHERE slot BETWEEN first AND last';
 CREATE FUNCTION %[1]s.keelwright_write_row(key text, data jsonb) RETURNS void LANGUAGE sql AS

@@ -98,6 +98,16 @@ func (b *bank) add(opts ...keelwright.Option) {
 	b.cluster.Await(shard.Name(service, n))
 }
 
+// restart serves a shard from a new store of its branch's.
+func (b *bank) restart(n int, opts ...keelwright.Option) {
+	if check(b.served[n].Close()); n == 0 {
+		opts = append(opts, keelwright.WithShards(1))
+	}
+	b.stores[n] = b.branches[n].open()
+	b.served[n] = b.start(n, b.stores[n], opts...)
+	b.cluster.Await(shard.Name(service, n))
+}
+
 // split starts a first shard that has every slot, and some that have none.
 func (b *bank) split(shards int) *bank {
 	for b.add(keelwright.WithShards(1)); len(b.branches) < shards; {
@@ -116,6 +126,20 @@ func (b *bank) mover(opts ...keelwright.Option) *reshard.Mover {
 			b.Logf(format, args...)
 		}
 	}}
+}
+
+// moverThatIsKilled returns one that can do no more, not even clear up, after the first transaction at which that is due.
+func (b *bank) moverThatIsKilled(due func() bool) (context.Context, *reshard.Mover) {
+	ctx, cancel := context.WithCancel(b.ctx())
+	b.Cleanup(cancel)
+	m := b.mover()
+	m.Client = b.dial(shard.Mover, keelwright.WithTrace(keelwright.Trace{Told: func(context.Context, keelwright.ID, error) {
+		if due() {
+			check(m.Client.Close())
+			cancel()
+		}
+	}}))
+	return ctx, m
 }
 
 // ctx ends only if something is wrong.

@@ -47,6 +47,7 @@ func (e embeddedBranch) rows() map[string]int {
 
 const postgresSchema = `
 CREATE TABLE deposits (name text PRIMARY KEY, slot int NOT NULL, n int NOT NULL);
+CREATE FUNCTION keelwright_slot(deposits) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.slot';
 CREATE FUNCTION keelwright_read_slots(first int, last int) RETURNS TABLE (key text, data jsonb) LANGUAGE sql STABLE AS
 	'SELECT name, to_jsonb(d) FROM deposits d WHERE slot BETWEEN first AND last';
 CREATE FUNCTION keelwright_write_row(key text, data jsonb) RETURNS void LANGUAGE sql AS
@@ -60,6 +61,7 @@ type sqlBranch struct {
 	dsn    string
 	db     *sql.DB
 	server *localdb.Server
+	extra  []mysql.Option
 }
 
 // onServer gives each shard a database of its own, on one server.
@@ -75,7 +77,7 @@ func onServer(kind localdb.Kind) func(*testing.T) branch {
 		databases++
 		name := fmt.Sprint("shard", databases)
 		check(server.Create(name))
-		b := sqlBranch{t, kind, server.DSN(name), must(server.Open(name)), server}
+		b := sqlBranch{t, kind, server.DSN(name), must(server.Open(name)), server, nil}
 		t.Cleanup(func() { check(b.db.Close()) })
 		if kind == localdb.Postgres {
 			must(b.db.Exec(postgresSchema))
@@ -112,7 +114,7 @@ func (b sqlBranch) open() keelwright.Store {
 			return err
 		}
 		return req.SetResult(req.Payload)
-	}, mysql.WithSlotCopier(copier{})))
+	}, append([]mysql.Option{mysql.WithSlotCopier(copier{}), mysql.WithShardedTable("deposits", "slot")}, b.extra...)...))
 	b.t.Cleanup(func() { check(store.Close()) })
 	return store
 }

@@ -193,3 +193,23 @@ func TestAwaitGivesAServicesResultWhicheverShardHasIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardReopensTheSlotsOfAKilledMoverByItself(t *testing.T) {
+	t.Parallel()
+	for name, newBranch := range map[string]func(*testing.T) branch{"embedded": newEmbedded, "postgres": onServer(localdb.Postgres)} {
+		t.Run(name, func(t *testing.T) {
+			b := newBank(t, newBranch).split(2)
+			phase := func() shard.Phase {
+				return must(shard.DecodeRecord(must(b.stores[0].(shard.Store).ReadSlots(b.Context()))[shard.Slots-1])).Phase
+			}
+			ctx, killed := b.moverThatIsKilled(func() bool { return phase() > shard.Open })
+			b.wantError(killed.Spread(ctx, 2), "run the command again")
+			b.eventually("the slot is open", func() bool { return phase() == shard.Open })
+			deposit := customerAt(shard.Slots) + "/later"
+			b.deposit(b.dial("desk"), deposit)
+			b.moveOnce()
+			check(b.mover().Repair(b.ctx(), 2))
+			b.audit(deposit)
+		})
+	}
+}

@@ -64,10 +64,10 @@ func TestAReplicaFromBeforeTheSplitHoldsNoPartOnceASlotHasMoved(t *testing.T) {
 }
 
 // moveOnce gives the last slot to the second shard.
-func (b *bank) moveOnce() {
+func (b *bank) moveOnce(opts ...keelwright.Option) {
 	ctx, stop := context.WithCancel(b.ctx())
 	defer stop()
-	m, moved := b.mover(), false
+	m, moved := b.mover(opts...), false
 	m.Report = func(format string, args ...any) {
 		if b.Logf(format, args...); strings.HasPrefix(format, "moved") {
 			moved = true

@@ -251,12 +251,7 @@ func TestTwoShardsCannotShareAStore(t *testing.T) {
 }
 
 func TestAWrongCopyFunctionStopsTheMoveAndLosesNothing(t *testing.T) {
-	b := newBank(t, onServer(localdb.Postgres)).split(2)
-	source, target := b.branches[0].(sqlBranch).db, b.branches[1].(sqlBranch).db
-	for _, db := range []*sql.DB{source, target} {
-		must(db.Exec(`DROP FUNCTION keelwright_read_slots, keelwright_write_row, keelwright_delete_slots`))
-		must(db.Exec(string(must(os.ReadFile("../../../examples/shards/schema.sql")))))
-	}
+	b, source, target := withTheExample(t, "")
 	must(source.Exec(`INSERT INTO accounts VALUES ($1, 0), ($2, 0)`, customerIn(true), customerIn(false)))
 	must(source.Exec(`INSERT INTO invoices (customer, amount) SELECT customer, 1 FROM accounts, generate_series(1, 1200)`))
 	must(target.Exec(`ALTER FUNCTION keelwright_write_row RENAME TO good`))

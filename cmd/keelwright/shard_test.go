@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/store/embedded"
+)
+
+// A new cluster cannot know whether the store is a backup from before a move.
+func TestAShardThatJoinsAnotherClusterServesNothingUntilItIsRepaired(t *testing.T) {
+	s := newShell(t)
+	moving.Lock()
+	defer moving.Unlock()
+	db := openEmptyStore(t)
+	start := func(cluster string) *keelwright.Service {
+		service := must(keelwright.Start(s.ctx, filepath.Join(s.dir, cluster, "services/yard.toml"), db, keelwright.WithShards(1)))
+		t.Cleanup(func() { _ = service.Close() }) // one is refused
+		return service
+	}
+	update := func(ctx context.Context) error {
+		return db.Update(ctx, "yard", func(tx *embedded.Tx) error { return tx.Add("bay", 1) })
+	}
+	for _, site := range []string{"lost", "new"} {
+		s.ok("init " + site + " --services yard --acceptors " + must(localcluster.FreeAddresses(1))[0])
+		s.start("serve -p "+site+"/acceptor-0/acceptor.toml", nil)
+	}
+	first := start("lost")
+	if err := errors.Join(update(s.ctx), first.Close()); err != nil {
+		t.Fatal(err)
+	}
+
+	_, word, _ := strings.Cut(start("new").Wait().Error(), "KEELWRIGHT_STORE_MOVE=")
+	os.Setenv("KEELWRIGHT_STORE_MOVE", word)
+	defer os.Unsetenv("KEELWRIGHT_STORE_MOVE")
+	start("new")
+	if err := update(s.ctx); !errors.Is(err, shard.ErrDoubt) {
+		t.Errorf("before the repair, an update gave %v", err)
+	}
+	s.ok("issue client " + shard.Mover + " yard --authority new/authority.toml --out mover.toml")
+	s.ok("shard repair yard --shards 1 --profile mover.toml")
+	if err := update(s.ctx); err != nil {
+		t.Error(err)
+	}
+}

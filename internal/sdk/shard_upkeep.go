@@ -1,0 +1,107 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package sdk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// This file has the changes that a shard makes to its records without an order.
+
+const (
+	// keepInterval is how often a shard reads its records, and how long it waits to change one.
+	keepInterval = 2 * time.Second
+	// abandonedAfter is how long a move may stand still before its source reopens the slots. It outlasts any transaction of a move.
+	abandonedAfter = 10 * time.Second
+)
+
+// A slotKeeper remembers what one round of keepSlots leaves for the next.
+type slotKeeper struct {
+	*sharding
+	p           *Participant
+	guardedIn   uint64 // the tenure in which the store's guard was last seen to
+	warned      string // the latest warning
+	closedSince map[shard.Record]time.Time
+}
+
+// keepSlots runs until its context ends. It never stops looking, since a restored part that commits late can open a slot in an old tenure.
+func (p *Participant) keepSlots(ctx context.Context) {
+	if p.sharding == nil {
+		return
+	}
+	for k := (slotKeeper{sharding: p.sharding, p: p}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.risen:
+		case <-time.After(keepInterval):
+		}
+		if k.tenure.Load() == 0 {
+			continue
+		}
+		if err := p.guard(func() error { return k.round(ctx) }); err == nil {
+			k.warned = ""
+		} else if ctx.Err() == nil && err.Error() != k.warned {
+			k.warned = err.Error()
+			p.logger.Warn("the shard could not update its slots, or guard their rows; trying again", "err", err)
+		}
+		if !k.kept.Swap(true) {
+			p.runner.Turn(nil) // in which it may say that it is ready
+		}
+	}
+}
+
+// isKept reports whether the participant may say that it is ready, and so that other writers may use a restored store.
+func (s *sharding) isKept() bool { return s == nil || s.kept.Load() }
+
+func (k *slotKeeper) round(ctx context.Context) error {
+	tenure, closed, servesAll := k.tenure.Load(), map[shard.Record]time.Time{}, true
+	err := k.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) {
+		// A later tenure means that this process is the one which is behind.
+		restored := r.Phase.Owned() && r.Tenure < tenure
+		servesAll = servesAll && r.Phase == shard.Open && !restored
+		if restored || r.Phase != shard.Closed && r.Phase != shard.Drained {
+			return shard.Doubted, restored
+		}
+		// This is the order Reopen, which is safe at any time: a prepared switch holds the record locked, and then changes it.
+		if closed[r] = k.closedSince[r]; closed[r].IsZero() {
+			closed[r] = time.Now()
+		}
+		return shard.Open, time.Since(closed[r]) >= abandonedAfter
+	})
+	// Until a slot has moved or is in doubt there is nothing to refuse, and a guard may make the service's work wait.
+	if k.closedSince = closed; servesAll || k.guardedIn == tenure {
+		return err
+	}
+	unguarded := k.guardRows(k.p, time.Minute) // the store gives up sooner
+	if unguarded == nil {
+		k.guardedIn = tenure
+	}
+	return errors.Join(err, unguarded)
+}
+
+// rewrite gives records other phases, outside any transaction. One that has changed since it was read is left alone.
+func (s *sharding) rewrite(ctx context.Context, phaseFor func(shard.Record) (_ shard.Phase, wanted bool)) error {
+	records, failed := s.store.ReadSlots(ctx)
+	for first, end := 0, 0; first < len(records); first = end {
+		for end < len(records) && bytes.Equal(records[first], records[end]) {
+			end++
+		}
+		r, err := s.decode(records[first])
+		if err != nil {
+			return err
+		}
+		if phase, wanted := phaseFor(r); wanted && phase != r.Phase {
+			r.Phase = phase
+			ctx, cancel := context.WithTimeout(ctx, keepInterval)
+			failed = errors.Join(failed, s.store.SwapSlots(ctx, shard.Range{First: shard.Slot(first + 1), Last: shard.Slot(end)}, records[first], r.Encode()))
+			cancel()
+		}
+	}
+	return failed
+}

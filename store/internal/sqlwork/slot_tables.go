@@ -1,0 +1,118 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package sqlwork
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// This file looks at a shard's tables directly, so that a mistake in the application's functions stops a move and loses nothing.
+
+// The guard's answers to a write.
+const (
+	NotOurs = "keelwright: this row belongs to another shard, or this one has been restored and awaits keelwright shard repair"
+	Moving  = "keelwright: this row is moving to another shard, so try again"
+)
+
+// ErrTableKept means that a guard could not be added in time.
+var ErrTableKept = fmt.Errorf("%w: a transaction or a dump has kept a sharded table for over %d seconds", keelwright.ErrConflict, ShutOutSeconds)
+
+// A Table is one whose rows belong to slots.
+type Table struct {
+	Name string // which is the same in every shard
+	// These are SQL. The hash is a number of 60 bits, from all of a row's values and the table's name, whatever the session's settings.
+	From, Slot, Hash string
+}
+
+// ReadNumber runs a query whose one row is a name and a number.
+func (t SlotTx) ReadNumber(ctx context.Context, query string) (int64, error) {
+	rows, err := t.Query(ctx, query)
+	if err != nil {
+		return 0, err
+	} else if len(rows) != 1 {
+		return 0, fmt.Errorf("%q gave %d rows", query, len(rows))
+	}
+	return strconv.ParseInt(string(rows[0].Value), 10, 64)
+}
+
+// Digest implements [shard.Tx].
+func (t SlotTx) Digest(ctx context.Context, slots shard.Range) (shard.Digest, error) {
+	digest, _, err := t.sumUp(ctx, slots)
+	return digest, err
+}
+
+func (t SlotTx) sumUp(ctx context.Context, slots shard.Range) (d shard.Digest, rows int64, _ error) {
+	tables, err := t.Copier.Tables(ctx)
+	if err != nil {
+		return d, 0, err
+	}
+	d = shard.Digest{Slots: make([]uint64, slots.Len()), Tables: map[string]uint64{}}
+	for _, table := range tables {
+		sums, err := t.Copier.Call(ctx, fmt.Sprintf(`SELECT '', CONCAT_WS(' ', %[1]s, COUNT(*), MOD(SUM(%s), %d)) FROM %s WHERE %[1]s BETWEEN %[5]d AND %d GROUP BY %[1]s LIMIT %[7]d`,
+			table.Slot, table.Hash, int64(1)<<60, table.From, slots.First, slots.Last, shard.Slots))
+		if err != nil {
+			return d, 0, err
+		}
+		for _, row := range sums {
+			var slot shard.Slot
+			var count int64
+			var sum uint64
+			if _, err := fmt.Sscan(string(row.Value), &slot, &count, &sum); err != nil || !slots.Has(slot) {
+				return d, 0, keelwright.Decline("the slot of a row of %.64q must be a whole number", table.Name)
+			}
+			rows += count
+			d.Slots[slot-slots.First] += sum
+			d.Tables[table.Name] += sum
+		}
+	}
+	return d, rows, nil
+}
+
+// passGuard lets a move's own work write the slots' rows. Nobody else sees these records, since the order replaces them before it ends.
+func (t SlotTx) passGuard(ctx context.Context, slots shard.Range) error {
+	return t.Put(ctx, slots, slices.Repeat([][]byte{shard.Record{Phase: shard.Open}.Encode()}, slots.Len()))
+}
+
+// DropRows implements [shard.Tx].
+func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64, _ []byte) (next []byte, _ error) {
+	digest, rows, err := t.sumUp(ctx, slots)
+	if err != nil {
+		return nil, err
+	}
+	for i, copied := range stale {
+		if has := digest.Slots[i]; has != 0 && has != copied {
+			return nil, keelwright.Decline(shard.Uncopied, fmt.Sprint("some are in slot ", int(slots.First)+i))
+		}
+	}
+	if deleted, err := t.delete(ctx, slots); err != nil {
+		return nil, err
+	} else if deleted > rows {
+		return nil, keelwright.Decline("the function that deletes %v would remove %d rows, and the sharded tables have %d there. "+
+			"Nothing was deleted: correct it, or declare every table that it deletes from", slots, deleted, rows)
+	}
+	if _, rows, err = t.sumUp(ctx, slots); err == nil && rows > 0 {
+		return nil, keelwright.Decline("the function that deletes %v would leave %d of their rows", slots, rows)
+	}
+	return nil, err
+}
+
+// delete returns how many rows the server says that the application's function has deleted.
+func (t SlotTx) delete(ctx context.Context, slots shard.Range) (int64, error) {
+	if err := t.passGuard(ctx, slots); err != nil {
+		return 0, err
+	}
+	before, err := t.Copier.Deleted(ctx)
+	if err != nil {
+		return 0, err
+	} else if err := t.Copier.Delete(ctx, slots); err != nil {
+		return 0, err
+	}
+	after, err := t.Copier.Deleted(ctx)
+	return after - before, err
+}

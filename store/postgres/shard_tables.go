@@ -1,0 +1,114 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// An application declares a table to be sharded by a function keelwright_slot, which takes its row.
+const shardedTables = `pg_proc p JOIN pg_class c ON c.reltype = p.proargtypes[0] AND c.relkind IN ('r', 'p')
+	WHERE p.proname = 'keelwright_slot' AND p.pronargs = 1 AND p.pronamespace = quote_ident(current_schema())::regnamespace`
+
+var errNoTables = keelwright.Decline("it has no sharded table. For each, create the function keelwright_slot(TABLE) RETURNS int in the store's schema: see docs/guides/shards.md")
+
+// The guard shares a row's slot as the fence does, so the drain waits for the writer. A closed slot passes, for the work that is
+// being drained. No record is found if a drain has replaced it during the wait, or if the writer's snapshot is from before the split.
+var guardFunction = fmt.Sprintf(`CREATE FUNCTION keelwright_slot_guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = %%s, pg_temp AS $$
+DECLARE
+	slots int[];
+	slot  int;
+	phase int;
+BEGIN
+	IF TG_OP <> 'INSERT' THEN
+		slots := array_append(slots, keelwright_slot(OLD)::int);
+	END IF;
+	IF TG_OP <> 'DELETE' THEN
+		slot := keelwright_slot(NEW);
+		slots := array_append(array_remove(slots, slot), slot);
+	END IF;
+	FOREACH slot IN ARRAY array_remove(slots, NULL) LOOP
+		IF slot NOT BETWEEN 1 AND %d THEN
+			RAISE check_violation USING MESSAGE = 'keelwright_slot gave ' || slot || ', which is not a slot';
+		END IF;
+		SELECT get_byte(value, 1) INTO phase FROM keelwright_claim WHERE k = '%s'::bytea || int2send(slot::int2) FOR KEY SHARE;
+		IF NOT FOUND OR phase = %d THEN
+			RAISE serialization_failure USING MESSAGE = '%s';
+		ELSIF phase NOT IN (%d, %d) THEN
+			RAISE '%s';
+		END IF;
+	END LOOP;
+	RETURN NULL;
+END
+$$`, shard.Slots, sqlwork.SlotPrefix, shard.Drained, sqlwork.Moving, shard.Open, shard.Closed, sqlwork.NotOurs)
+
+const findUnguarded = `SELECT count(*), to_regprocedure(quote_ident(current_schema()) || '.keelwright_slot_guard()') IS NOT NULL,
+	array_agg(c.oid::regclass::text) FILTER (WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'keelwright_slot_guard' AND tgenabled IN ('O', 'A')))
+	FROM ` + shardedTables
+
+// GuardRows is for [keelwright.Serve].
+func (s *Store) GuardRows(ctx context.Context) error {
+	var look pgx.Batch
+	var declared int
+	var hasFunction bool
+	var unguarded []string
+	look.Queue(findUnguarded).QueryRow(func(row pgx.Row) error { return row.Scan(&declared, &hasFunction, &unguarded) })
+	if err := s.durably(ctx, &look); err != nil {
+		return err
+	} else if declared == 0 {
+		return errNoTables
+	}
+	for _, table := range unguarded { // one at a time, since a writer may take them in another order
+		var alter pgx.Batch
+		if alter.Queue(limitLockWait); !hasFunction {
+			alter.Queue(fmt.Sprintf(guardFunction, s.schema))
+		}
+		// Its lock waits for every transaction that has written to the table.
+		alter.Queue(`CREATE OR REPLACE TRIGGER keelwright_slot_guard AFTER INSERT OR UPDATE OR DELETE ON ` + table + ` FOR EACH ROW EXECUTE FUNCTION keelwright_slot_guard()`)
+		switch err := s.durably(ctx, &alter); {
+		case sqlState(err) == noPrivilege:
+			return keelwright.Decline("it cannot guard %s until %s has TRIGGER on that table, and CREATE on the schema %s", table, s.user, s.schema)
+		case isConflict(err):
+			return sqlwork.ErrTableKept
+		case err != nil:
+			return err
+		}
+		hasFunction = true
+	}
+	return nil
+}
+
+// Columns go by their names, since shards may have them in different orders.
+const describeTables = `SELECT '', json_build_object('Name', c.relname, 'From', c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
+	'Hash', format($$('x' || encode(sha256(convert_to(%L || ROW(%s)::text, 'UTF8')), 'hex'))::bit(60)::bigint$$, c.relname,
+		(SELECT string_agg(format('t.%I', attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)))::text
+	FROM ` + shardedTables
+
+func (t *slotTx) Tables(ctx context.Context) ([]sqlwork.Table, error) {
+	rows, err := t.Call(ctx, describeTables)
+	if err == nil && len(rows) == 0 {
+		return nil, errNoTables
+	}
+	tables := make([]sqlwork.Table, len(rows))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = json.Unmarshal(rows[i].Value, &tables[i])
+	}
+	return tables, err
+}
+
+func (t *slotTx) Deleted(ctx context.Context) (int64, error) {
+	n, err := t.ReadNumber(ctx, `SELECT '', CASE WHEN current_setting('track_counts')::bool THEN sum(pg_stat_get_xact_tuples_deleted(oid)) ELSE -1 END::text
+		FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'pg_catalog'::regnamespace`)
+	if n < 0 {
+		return 0, keelwright.Decline("it cannot check which rows a move deletes until track_counts is on")
+	}
+	return n, err
+}

@@ -1,0 +1,166 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/store/embedded"
+	"github.com/keelwright/keelwright/store/mysql"
+)
+
+func inEachDatabase(t *testing.T, story func(*testing.T, localdb.Kind)) {
+	t.Parallel()
+	for name, kind := range sqlKinds {
+		t.Run(name, func(t *testing.T) { story(t, kind) })
+	}
+}
+
+func TestAWriteToAnotherSlotsRowIsKeptOrRefused(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		c, moving, stays := b.dial("desk"), customerAt(shard.Slots), customerIn(false)
+		outside := func(n int) func(string) error {
+			return func(deposit string) error {
+				branch := b.branches[n].(sqlBranch)
+				_, err := branch.db.Exec(branch.insert(deposit))
+				return err
+			}
+		}
+		byAnother := func(deposit string) error {
+			_, err := patiently(func() (keelwright.ID, error) {
+				id, err := c.Commit(b.ctx(), keelwright.Op{Service: service, By: stays, Payload: []byte(deposit)})
+				if aborted, ok := errors.AsType[*keelwright.AbortedError](err); ok && aborted.Cause != keelwright.CauseTimeout {
+					err = errors.New(aborted.Error()) // so that it does not wait for the move
+				}
+				return id, err
+			})
+			return err
+		}
+		var kept []string
+		tries := 0
+		b.moveOnce(keelwright.WithTrace(keelwright.Trace{Told: func(context.Context, keelwright.ID, error) { // after each order
+			for _, write := range []func(string) error{outside(0), outside(1), byAnother} {
+				if tries++; write(fmt.Sprint(moving, "/", tries)) == nil {
+					kept = append(kept, fmt.Sprint(moving, "/", tries))
+				}
+			}
+		}}))
+		if len(kept) == 0 {
+			t.Error("no write was taken, even by the owner")
+		}
+		check(b.mover().Repair(b.ctx(), 2)) // which deletes the source's rows
+		b.wantError(outside(0)(moving+"/late"), "belongs to another shard")
+		b.wantError(byAnother(moving+"/late"), "belongs to another shard")
+		check(outside(0)(stays + "/own"))
+		_, err := b.branches[0].(sqlBranch).db.Exec(fmt.Sprint(`UPDATE deposits SET slot = `, shard.Slots))
+		b.wantError(err, "belongs to another shard")
+		b.audit(append(kept, stays+"/own")...)
+	})
+}
+
+func TestAMoveWaitsForADatabaseTransactionFromBeforeTheSplit(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind))
+		b.add()
+		first, deposit := b.branches[0].(sqlBranch), customerAt(shard.Slots)+"/batch"
+		job := must(first.db.Begin())
+		must(job.Exec(first.insert(deposit)))
+		check(b.served[0].Close())
+		b.start(0, b.stores[0], keelwright.WithShards(1))
+		b.add()
+		commit := sync.OnceValue(job.Commit)
+		defer time.AfterFunc(3*time.Second, func() { _ = commit() }).Stop()
+		b.moveOnce()
+		check(commit())
+		check(b.mover().Repair(b.ctx(), 2))
+		b.audit(deposit)
+	})
+}
+
+func TestAShardDeletesOnlyWhatItHasCopied(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		first, deposit := b.branches[0].(sqlBranch), customerAt(shard.Slots)+"/first"
+		b.deposit(b.dial("desk"), deposit)
+		b.moveOnce()
+		first.dropGuard()
+		must(first.db.Exec(first.insert(deposit)))
+
+		m := b.mover()
+		b.wantError(m.Spread(b.ctx(), 2), "some are in slot 1024")
+		if rows := first.rows(); rows[deposit] != 2 {
+			t.Errorf("the source has the rows %v", rows)
+		}
+		m.Discard = true
+		check(m.Repair(b.ctx(), 2))
+		b.audit(deposit)
+	})
+}
+
+func (b sqlBranch) dropGuard() {
+	if b.kind == localdb.Postgres {
+		must(b.db.Exec(`DROP TRIGGER IF EXISTS keelwright_slot_guard ON deposits`))
+		return
+	}
+	for name := ""; b.db.QueryRow(`SELECT trigger_name FROM information_schema.triggers WHERE trigger_schema = DATABASE()`).Scan(&name) == nil; {
+		must(b.db.Exec(`DROP TRIGGER ` + name))
+	}
+}
+
+func TestNoSlotMovesWithoutAGuard(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	must(b.branches[0].(sqlBranch).db.Exec(`DROP FUNCTION keelwright_slot`))
+	b.wantError(b.mover().Spread(b.ctx(), 2), "create the function keelwright_slot")
+
+	idle := func(context.Context, mysql.Tx, keelwright.Request) error { return nil }
+	undeclared := must(mysql.Open(b.ctx(), onServer(localdb.MariaDB)(t).(sqlBranch).dsn, idle, mysql.WithSlotCopier(copier{})))
+	b.wantError(errors.Join(undeclared.GuardRows(b.ctx()), undeclared.Close()), "mysql.WithShardedTable")
+}
+
+func TestTheFenceReadsItsOwnSlotWhateverTheConnectionsCollation(t *testing.T) {
+	newBranch := onServer(localdb.MariaDB)
+	b := newBank(t, func(t *testing.T) branch {
+		b := newBranch(t).(sqlBranch)
+		b.dsn += map[bool]string{false: "?", true: "&"}[strings.Contains(b.dsn, "?")] + "collation_connection=utf8_unicode_ci"
+		return b
+	}).split(2)
+	// A last byte of 0xff is no text, and would become that of the slot 0x33f.
+	const slot = 0x3ff
+	store := b.stores[0].(shard.Store)
+	open := must(store.ReadSlots(b.ctx()))[slot-1]
+	doubted := must(shard.DecodeRecord(open))
+	doubted.Phase = shard.Doubted
+	must(b.branches[0].(sqlBranch).db.Exec(fmt.Sprintf(`UPDATE keelwright_claim SET value = X'%x' WHERE RIGHT(k, 2) = X'%04x'`, doubted.Encode(), slot)))
+	work := must(b.stores[0].(keelwright.WorkStore).Begin(b.ctx(), service, keelwright.WorkInfo{}))
+	defer work.Discard()
+	if got := must(shard.DecodeRecord(must(work.(shard.Work).Slots().Share(b.ctx(), slot)))); got != doubted {
+		t.Errorf("the fence read the record %+v, and its slot has %+v", got, doubted)
+	}
+}
+
+func TestAnEmbeddedShardDoesNotStartWithAnotherShardKey(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	c, deposits := b.dial("desk"), someDeposits(20, "first")
+	for _, deposit := range deposits {
+		b.deposit(c, deposit)
+	}
+	check(b.mover().Spread(b.ctx(), 2))
+	second := b.branches[1].(embeddedBranch)
+	check(errors.Join(b.served[1].Close(), second.Close()))
+
+	changed := must(embedded.Open(second.dir, nil))
+	ctx, cancel := context.WithCancel(b.ctx())
+	defer cancel()
+	err := keelwright.Serve(ctx, b.cluster.ServiceProfile(shard.Name(service, 1)), changed, keelwright.WithTrace(keelwright.Trace{Ready: cancel}))
+	b.wantError(errors.Join(err, changed.Close()), "WithShardKey puts its key")
+	b.exchange(1, second.dir, 0)
+	b.audit(deposits...)
+}
