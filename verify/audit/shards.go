@@ -177,7 +177,8 @@ func shardRestored(r *rig) {
 	r.resume(r.clients[0], stranger)
 	r.sleep(4, 5)
 	since := now()
-	r.startMover("repair", shards[0], "--shards", "3")
+	// A SQL store cannot show that nothing wrote to it before it was served, so its stale rows go only on an operator's word.
+	r.startMover("repair", shards[0], "--shards", "3", fmt.Sprint("--discard=", r.Stores[shards[0]] != "embedded"))
 	r.reap(mover, 4*patience)
 	r.record.add(event{Kind: repaired, Node: shards[0], Since: since})
 	r.sleep(7, 8)
