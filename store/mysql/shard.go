@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"database/sql"
+	"encoding/hex"
 	"fmt"
 	"time"
 
@@ -36,12 +37,13 @@ var (
 )
 
 var slotStatements = sqlwork.SlotStatements{
-	Literal: `X'%x'`,
-	Share:   `SELECT value FROM keelwright_claim WHERE k = UNHEX(?) LIMIT 1 LOCK IN SHARE MODE`,
-	Update:  `UPDATE keelwright_claim FORCE INDEX (PRIMARY)`,
-	Lock:    `SELECT k, value FROM keelwright_claim FORCE INDEX (PRIMARY) WHERE k IN (%s) ORDER BY k LIMIT 1024 FOR UPDATE`,
-	Add:     `INSERT IGNORE INTO keelwright_claim VALUES %s`,
-	Put:     `INSERT INTO keelwright_claim VALUES %s ON DUPLICATE KEY UPDATE value = VALUES(value), stamp = VALUES(stamp)`,
+	Literal:   `X'%x'`,
+	Share:     `SELECT value FROM keelwright_claim WHERE k = UNHEX(?) LIMIT 1 LOCK IN SHARE MODE`,
+	Parameter: func(key []byte) any { return hex.EncodeToString(key) }, // MariaDB may convert bytes to the connection's character set
+	Update:    `UPDATE keelwright_claim FORCE INDEX (PRIMARY)`,
+	Lock:      `SELECT k, value FROM keelwright_claim FORCE INDEX (PRIMARY) WHERE k IN (%s) ORDER BY k LIMIT 1024 FOR UPDATE`,
+	Add:       `INSERT IGNORE INTO keelwright_claim VALUES %s`,
+	Put:       `INSERT INTO keelwright_claim VALUES %s ON DUPLICATE KEY UPDATE value = VALUES(value), stamp = VALUES(stamp)`,
 }
 
 // InitSlots is for [keelwright.Serve].

@@ -21,12 +21,13 @@ var (
 // PostgreSQL lets newcomers share a row ahead of a writer that waits, so a busy slot could never be closed under
 // FOR SHARE. A lock on the key alone lets the record change, and keeps out only the drain. A prepared transaction keeps it.
 var slotStatements = sqlwork.SlotStatements{
-	Literal: `decode('%x', 'hex')`,
-	Share:   `SELECT value FROM keelwright_claim WHERE k = decode($1::text, 'hex') FOR KEY SHARE`,
-	Update:  `UPDATE keelwright_claim`,
-	Lock:    `SELECT k, value FROM keelwright_claim WHERE k IN (%s) ORDER BY k FOR NO KEY UPDATE`,
-	Add:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT DO NOTHING`,
-	Put:     `INSERT INTO keelwright_claim VALUES %s ON CONFLICT (k) DO UPDATE SET value = excluded.value, stamp = excluded.stamp`,
+	Literal:   `decode('%x', 'hex')`,
+	Share:     `SELECT value FROM keelwright_claim WHERE k = $1 FOR KEY SHARE`,
+	Parameter: func(key []byte) any { return key },
+	Update:    `UPDATE keelwright_claim`,
+	Lock:      `SELECT k, value FROM keelwright_claim WHERE k IN (%s) ORDER BY k FOR NO KEY UPDATE`,
+	Add:       `INSERT INTO keelwright_claim VALUES %s ON CONFLICT DO NOTHING`,
+	Put:       `INSERT INTO keelwright_claim VALUES %s ON CONFLICT (k) DO UPDATE SET value = excluded.value, stamp = excluded.stamp`,
 }
 
 // drainSlots replaces the rows, so that a statement which saw one open, and is only now about to lock it, finds nothing.

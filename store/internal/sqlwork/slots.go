@@ -8,7 +8,6 @@ import (
 	"context"
 	"database/sql"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -44,9 +43,10 @@ const pageRows = 500
 
 // SlotStatements are a store's SQL for its slots. A list is of literals, or of rows of them.
 type SlotStatements struct {
-	Literal string // a format for bytes
-	Share   string // takes a key in hexadecimal, since MariaDB may convert a parameter to the connection's character set
-	Update  string // begins a statement that locks only the rows whose keys it lists
+	Literal   string               // a format for bytes
+	Share     string               // takes a key
+	Parameter func(key []byte) any // in this form
+	Update    string               // begins a statement that locks only the rows whose keys it lists
 	// These are formats for a list: of keys, of (k, value, stamp) to add unless they are there, and of the same to add or replace.
 	Lock, Add, Put string
 }
@@ -180,7 +180,7 @@ func (t SlotTx) ForSlots(ctx context.Context, format string, slots shard.Range) 
 // Share implements [shard.Tx], as do the methods below.
 func (t SlotTx) Share(ctx context.Context, slot shard.Slot) (record []byte, err error) {
 	err = t.Session.useAsStore(ctx, t.Before, func(ctx context.Context, conn *sql.Conn) error {
-		return conn.QueryRowContext(ctx, t.SlotStatements.Share, hex.EncodeToString(slotKey(slot))).Scan(&record)
+		return conn.QueryRowContext(ctx, t.SlotStatements.Share, t.Parameter(slotKey(slot))).Scan(&record)
 	})
 	if errors.Is(err, sql.ErrNoRows) { // a drain has replaced the row
 		return nil, keelwright.ErrConflict
