@@ -123,3 +123,17 @@ func TestALedgersConsumerSkipsNothingAfterARestore(t *testing.T) {
 		t.Errorf("from the end of the copy it gets %d entries and %v", n, err)
 	}
 }
+
+func TestABackupThatLacksAnUpdateIsRefusedAfterACleanStop(t *testing.T) {
+	t.Parallel()
+	cluster, dir := keelwrighttest.New(t), t.TempDir()
+	profile, original := cluster.ServiceProfile("vessel"), openVesselIn(t, dir)
+	service := mustStart(t, profile, original)
+	backup := backUp(t, original, dir)
+	record(t, original, 1)
+	service.Close()
+	if _, err := start(t, profile, backup); !needsGeneration(err, "1") {
+		t.Fatalf("Serve returned %v", err)
+	}
+	mustStart(t, profile, backUp(t, original, dir)) // the control
+}

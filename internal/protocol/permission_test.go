@@ -150,3 +150,18 @@ func TestAStoreAnswersOnlyTheGroupsThatHaveCheckedIt(t *testing.T) {
 		}
 	}
 }
+
+// The application may write outside any transaction, and only a mark can stand for that.
+func TestABackupOfAServiceWithoutTransactionsIsRefused(t *testing.T) {
+	t.Parallel()
+	c, data := newContest(1, 1), volume{}
+	n := c.serveVolume(data, 0)
+	c.heal()
+	backup := maps.Clone(data)
+	c.pass(6 * time.Second)
+	c.remove(n)
+	old, next := c.serveVolume(backup, 0), c.serveVolume(data, 0)
+	if c.pass(3 * time.Second); !old.refused || !next.hasEveryKey() {
+		t.Errorf("whether the backup is refused is %t, and whether the store is served is %t", old.refused, next.hasEveryKey())
+	}
+}

@@ -66,6 +66,9 @@ var identityBugs = []bug{
 	{"own-mark-not-read", "A process raises its mark without looking for the last count.", []edit{
 		{protocol, "s.look.Own = s.own.Floor()", "s.idleAt = p.Now + idleLookInterval"},
 	}},
+	{"idle-mark-not-raised", "A service without transactions leaves no mark of its other writes.", []edit{
+		{protocol, " || s.admitted && !s.worked && p.Now >= s.idleAt\n", "\n\ts.idleAt = p.Now + idleLookInterval\n"},
+	}},
 	{"count-written-twice", "A count whose first write may have taken effect covers the commits since.", []edit{
 		{protocol, "s.skipped += 2", ""},
 	}},

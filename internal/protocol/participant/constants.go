@@ -34,8 +34,11 @@ const (
 	// markInterval is how often a store that is at work has its mark raised, which also costs a write and a sync.
 	markInterval = time.Second
 
-	// idleLookInterval is how often a store that has no work is asked for its mark, in case it has gone back in time.
+	// idleLookInterval is how often a store that has no work has its mark checked and raised.
 	idleLookInterval = 5 * time.Second
+
+	// partingWait is how long a process that is leaving waits for its last mark.
+	partingWait = time.Second
 
 	// A store's slowest answer counts as at most maxStoreLag, and is forgotten over lagMemory times its length.
 	maxStoreLag, lagMemory = 2500 * time.Millisecond, 8
