@@ -63,7 +63,7 @@ func NewTemporaryAuthority(addresses []string) (*Authority, error) {
 func (p *Profile) IsTemporary() bool { return strings.HasPrefix(p.Cluster, temporary) }
 
 func found(prefix string, ca *pki.CA, addresses []string) (*Authority, error) {
-	if err := CheckGroupSize(len(addresses)); err != nil {
+	if err := cmp.Or(CheckGroupSize(len(addresses)), CheckPlaces(addresses...)); err != nil {
 		return nil, err
 	}
 	var name [8]byte

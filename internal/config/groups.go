@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,7 +39,33 @@ func (a Acceptor) Replacements() uint64 { return a.Generation >> 32 }
 // Place reads HOST:PORT or HOST:PORT@ZONE.
 func Place(id protocol.AcceptorID, place string) Acceptor {
 	address, zone, _ := strings.Cut(place, "@")
-	return Acceptor{ID: uint16(id), Address: address, Zone: zone}
+	const unseen = " \t\r\n\u00a0\ufeff" // as after a comma, or from a file
+	return Acceptor{ID: uint16(id), Address: strings.Trim(address, unseen), Zone: strings.Trim(zone, unseen)}
+}
+
+var hostName = regexp.MustCompile(`^[\w.-]*$`)
+
+// CheckPlaces finds the slips in what an operator has typed for new machines. Files are not held to this, so old ones still open.
+func CheckPlaces(places ...string) error {
+	seen := map[string]bool{}
+	for _, place := range places {
+		a := Place(0, place)
+		host, port, err := net.SplitHostPort(a.Address)
+		if err != nil {
+			continue // checkAcceptors says so
+		}
+		normal := net.JoinHostPort(strings.ToLower(host), strings.TrimLeft(port, "0"))
+		switch _, notIP := netip.ParseAddr(host); {
+		case notIP != nil && !hostName.MatchString(host):
+			return fmt.Errorf("%+q is not an IP address or a host name", host)
+		case a.Zone == "" && strings.Contains(place, "@"):
+			return fmt.Errorf("%q has no zone after its @", place)
+		case seen[normal]:
+			return fmt.Errorf("two acceptors have the address %s", normal)
+		}
+		seen[normal] = true
+	}
+	return nil
 }
 
 // PlaceGroup numbers the members of a group.

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
@@ -20,6 +21,7 @@ type Slack struct {
 }
 
 // SlackOf works that out from the members that count. One that names no zone is taken to fail by itself.
+// Names that differ only in case are one zone.
 func SlackOf(group []Acceptor, counts func(Acceptor) bool) Slack {
 	s := Slack{Group: group[0].Group(), Size: len(group), Majority: quorum.Majority(len(group))}
 	s.Spare = -s.Majority
@@ -27,13 +29,13 @@ func SlackOf(group []Acceptor, counts func(Acceptor) bool) Slack {
 	for _, a := range group {
 		if counts(a) {
 			s.Spare++
-			inZone[a.Zone]++
+			inZone[strings.ToLower(a.Zone)]++
 		}
-		if a.Zone != "" && !slices.Contains(s.Zones, a.Zone) {
+		if a.Zone != "" && !slices.ContainsFunc(s.Zones, func(zone string) bool { return strings.EqualFold(zone, a.Zone) }) {
 			s.Zones = append(s.Zones, a.Zone)
 		}
 	}
-	s.VitalZones = slices.DeleteFunc(slices.Clone(s.Zones), func(zone string) bool { return inZone[zone] <= s.Spare })
+	s.VitalZones = slices.DeleteFunc(slices.Clone(s.Zones), func(zone string) bool { return inZone[strings.ToLower(zone)] <= s.Spare })
 	return s
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/keelwright/keelwright/internal/config/stricttoml"
 )
 
 // WarmUp is how long the load runs before the measured window. Event times count from its end.
@@ -180,16 +182,4 @@ func (s *Scenario) override(assignment string) error {
 	return decode(key+" = "+value, s)
 }
 
-func decode(text string, into *Scenario) error {
-	err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(into)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := &unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
-}
+func decode(text string, into *Scenario) error { return stricttoml.Decode([]byte(text), into) }
