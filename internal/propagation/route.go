@@ -21,7 +21,8 @@ type Route struct {
 	scope   *keelwright.Scope
 	service string
 	slot    shard.Slot
-	owners  *shard.Map // nil without a slot
+	client  *sdk.Client // nil without a slot, and in a handler
+	owners  *shard.Map  // nil without a slot
 	shard   int
 	tries   int
 }
@@ -34,7 +35,7 @@ func NewRoute(ctx context.Context, scope *keelwright.Scope, service string) *Rou
 		if client != nil {
 			client.Locate(ctx, service, r.slot)
 		}
-		r.owners = routes.Map(service)
+		r.client, r.owners = client, routes.Map(service)
 		r.shard = r.owners.Owner(r.slot)
 	}
 	return r
@@ -58,6 +59,9 @@ func (r *Route) SetHeaders(ticket string, set func(name, value string)) {
 func (r *Route) Again(reply Reply) bool {
 	if r.tries++; reply.Receipts != "" || r.tries >= MaxTries {
 		return false
+	}
+	if reply.Refusal == "" && r.client != nil { // a shard that is down cannot say where its slots have gone
+		r.client.Unreachable(r.service)
 	}
 	redirect, ok := reply.Refusal.redirect()
 	if !ok || r.owners == nil {

@@ -137,6 +137,10 @@ func (h *Host) answerApplied(q *steps.Query) {
 	case err != nil:
 		return
 	}
+	if reply.Failure != nil && h.IsShard() { // a move carries a part's rows, and leaves its receipt behind
+		reply.Failure.Reason = "its store has no record of the part, as after a restore or the retention, or if it had none. " +
+			"It cannot tell whether a move had taken the changes to another shard, so look at the key's owner before you make them again"
+	}
 	reply.Sharded = h.IsShard() && h.p.sharding.initial.Shard == 0
 	h.respond(route, reply.Encode())
 }

@@ -29,6 +29,8 @@ type sharding struct {
 	risen chan struct{} // wakes keepSlots when the tenure changes
 	kept  atomic.Bool   // once that has made its first round
 
+	wasWhole atomic.Bool // if its store had no slots when it started
+
 	unfenced unfencedParts
 	guarding lockingChange
 }
@@ -105,6 +107,9 @@ func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID,
 	if s == nil {
 		return protocol.StoreID(id), p.checkWhole(ctx)
 	}
+	if records, err := s.store.ReadSlots(ctx); err == nil && len(records) == 0 {
+		s.wasWhole.Store(true)
+	}
 	if err := s.store.InitSlots(ctx, p.profile.Identity.Services[0], s.initial.Initial().Encode()); err != nil {
 		return 0, fmt.Errorf("setting up its slots: %w", err)
 	}
@@ -118,18 +123,34 @@ func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID,
 // isMovingIn reports whether the store is another cluster's until this process writes its first mark.
 func (p *Participant) isMovingIn() bool { return p.tenure.Joined > 0 && !p.tenure.IsOurs() }
 
-// checkWhole keeps a generation or a new cluster, which overrule the acceptors, from making a whole service of what is only a part.
+// checkWhole keeps what is only a part of a service from being served as the whole. The acceptors would turn it
+// away too, but a generation overrules them, and a new cluster has no record of the split.
 func (p *Participant) checkWhole(ctx context.Context) error {
-	if p.cfg.Generation == 0 && !p.isMovingIn() || p.cfg.Shards == nil {
+	if p.cfg.Shards == nil {
 		return nil
 	}
 	records, err := p.cfg.Shards.ReadSlots(ctx)
+	var r shard.Record
+	var hadAny, lacksAny bool // a start under a later shard's name leaves records, but gives it no slot
 	for _, b := range records {
-		if r, _ := shard.DecodeRecord(b); r.Phase != shard.Open {
-			return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the %s that it had", ErrWrongStore, shardedVariable)
-		}
+		r, _ = shard.DecodeRecord(b)
+		hadAny, lacksAny = hadAny || r.Generation > 0, lacksAny || r.Phase != shard.Open
+	}
+	isHolder := func(service string) bool { _, is := r.HolderIn(service); return is } // and not another service in the same store
+	if hadAny && lacksAny && slices.ContainsFunc(p.profile.Identity.Services, isHolder) {
+		return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the name and the %s that it had", ErrWrongStore, shardedVariable)
 	}
 	return err
+}
+
+// undoSplit comes after the participant has stopped. If it was never admitted, its store need not become a shard.
+func (s *sharding) undoSplit(ctx context.Context) error {
+	if s == nil || !s.wasWhole.Load() || s.tenure.Load() != 0 {
+		return nil
+	} else if direct, ok := s.store.(shard.DirectStore); ok { // any other may have replicas that were
+		return direct.ForgetSlots(context.WithoutCancel(ctx), s.initial.Initial().Encode())
+	}
+	return nil
 }
 
 // noteTenure is called in a turn, before any work of that turn can begin.

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 )
 
@@ -50,7 +51,8 @@ func (h *Host) recall(ctx context.Context, work Work, service, key, client strin
 // a record names the shards that have them.
 func movesWithSlot(claim shard.Row) bool {
 	return len(claim.Key) == len(ClaimKey{}) &&
-		(len(claim.Value) == 0 || bytes.HasPrefix(claim.Value, []byte(ownedBy)) || bytes.HasPrefix(claim.Key[slotBytes:], []byte(recordMark)))
+		(len(claim.Value) == 0 || string(claim.Value) == protocol.ShortIDPrefix || // which `keelwright upgrade-store` makes of an empty one
+			bytes.HasPrefix(claim.Value, []byte(ownedBy)) || bytes.HasPrefix(claim.Key[slotBytes:], []byte(recordMark)))
 }
 
 // exportKeys returns the next claims of some slots' keys, and the cursor for the rest.

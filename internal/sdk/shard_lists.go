@@ -18,9 +18,14 @@ import (
 
 var errUnmarkedShards = errors.New("the transaction uses several shards of this service, and its client's release is from before shards: upgrade the client")
 
+// mindsShards reports whether a part may have a list to keep. A service without shards may have them by the time that it is awaited.
+func (h *Host) mindsShards(id protocol.ID) bool {
+	return h.IsShard() || id.SpansShards() && h.p.cfg.Shards != nil && h.store != nil
+}
+
 // shardList returns the list that a part is to keep, or nil if it keeps none.
 func (h *Host) shardList(req Request) ([]byte, error) {
-	if !h.IsShard() {
+	if !h.mindsShards(req.Part.ID) {
 		return nil, nil
 	}
 	service, own := shard.Split(req.Part.Service)

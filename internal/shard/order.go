@@ -26,11 +26,14 @@ const (
 	Drop                  // delete the rows from the cursor in Data on
 	Reopen                // give a move up
 	Settle                // after a restore: say who the owner is
-	Keep                  // after a restore: the owner has lost its copy, so leftover rows are no longer stale
+	Keep                  // after a restore: end any copy, and call no leftover stale, since the owner may have lost its rows
 )
 
 // Emptied stands for the name of a move in a slot that a repair has opened without its rows, until the operator has been told.
 const Emptied = 1
+
+// onceEmptied is a bit in the generation of such a slot, which it keeps through every later move.
+const onceEmptied = 1 << 32
 
 // An Order is one step of a transaction that changes some slots' records.
 type Order struct {
@@ -100,7 +103,7 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 	case Disown:
 		ok = r.Phase == Leftover || r.Phase == Receiving
 		enter(Leftover)
-		next.Position = r.stale()
+		next.Position = s.stale(r, r.Generation)
 	case Drop:
 		ok = r.Phase == Leftover && r.Move == o.Move
 		enter(Absent)
@@ -112,13 +115,13 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 	case Settle:
 		ok, next = o.Tenure == s.Tenure && (o.Generation > r.Generation || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
 		if next.Phase == Leftover {
-			next.Position = r.stale()
+			next.Position = s.stale(r, o.Generation)
 		} else if o.Generation > r.Generation || r.Move == Emptied {
-			next.Move = Emptied
+			next.Move, next.Generation = Emptied, o.Generation|onceEmptied
 		}
 	case Keep:
-		if ok = true; r.Phase == Leftover {
-			next.Position = 0
+		if ok = true; r.Phase == Leftover || r.Phase == Receiving {
+			enter(Leftover)
 		}
 	}
 	if !ok {
@@ -127,13 +130,14 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 	return next, nil
 }
 
-// stale returns the digest of the rows that may be deleted if the slot is now another's. A restore takes generations back, so
-// their numbers do not show that the owner's rows came from these. But every owner's came from the first, which no order has touched.
-func (r Record) stale() uint64 {
+// stale returns the digest of the rows that may be deleted if the slot is another's in some generation. A restore takes generations back, so
+// their numbers do not show that the owner's rows came from these. But every owner's came from the first, which no order has touched,
+// unless the slot has been emptied since, or an earlier restore may have put an older backup in its place.
+func (s Self) stale(r Record, generation uint64) uint64 {
 	switch {
 	case r.Phase == Leftover:
 		return r.Position
-	case r.Generation == 1 && r.Move == 0:
+	case r.Generation == 1 && r.Move == 0 && generation < onceEmptied && s.Tenure <= r.Tenure+1:
 		return Fenced
 	}
 	return 0

@@ -73,6 +73,16 @@ func NewSelf(name string, tenure uint64) Self {
 	return Self{uint16(shard), binary.BigEndian.Uint64(hash[:]), tenure}
 }
 
+// HolderIn returns the name of the service's shard that the record belongs to, or else the service's.
+func (r Record) HolderIn(service string) (name string, found bool) {
+	for n := range MaxShards {
+		if name := Name(Service(service), n); NewSelf(name, 0).Holder == r.Holder {
+			return name, true
+		}
+	}
+	return service, false
+}
+
 // Initial returns the record that each slot begins with. The first shard owns them all.
 func (s Self) Initial() Record {
 	if s.Shard > 0 {

@@ -22,6 +22,8 @@ type Store interface {
 type DirectStore interface {
 	// ServeSlots names the process that has begun to serve it.
 	ServeSlots(Server)
+	// ForgetSlots undoes that, and the first InitSlots, for a process that was never admitted.
+	ForgetSlots(ctx context.Context, initial []byte) error
 }
 
 // A Server tells a [DirectStore] whether it has been restored, which only the acceptors know.

@@ -1,6 +1,9 @@
 package shard
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // An Entry is what a shard tells others of one slot.
 type Entry struct {
@@ -78,4 +81,9 @@ func (t *Table) Count(is func(Entry) bool) (n int) {
 		}
 	}
 	return n
+}
+
+// Any reports whether one of some slots has an entry of some kind.
+func (t *Table) Any(slots Range, is func(Entry) bool) bool {
+	return slices.ContainsFunc(t.Entries[slots.First:slots.Last+1], is)
 }

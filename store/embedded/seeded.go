@@ -37,7 +37,7 @@ func (db *DB) checkNoneHidden(initial shard.Record) error {
 			return err
 		}
 		service, seeded := strings.CutPrefix(key, seededPrefix)
-		name, sharded := holderOf(initial, service)
+		name, sharded := initial.HolderIn(service)
 		if !seeded || !sharded || name == service && initial.Phase.Owned() {
 			continue
 		}

@@ -130,6 +130,16 @@ func (db *DB) ReadSlots(context.Context) (records [][]byte, _ error) {
 // ServeSlots is for [keelwright.Serve].
 func (db *DB) ServeSlots(s shard.Server) { db.server.Store(&s) }
 
+// ForgetSlots is for [keelwright.Serve].
+func (db *DB) ForgetSlots(ctx context.Context, initial []byte) error {
+	if err := db.SwapSlots(ctx, shard.Range{First: 1, Last: shard.Slots}, initial, nil); err != nil {
+		return err
+	}
+	db.isShard.Store(false)
+	db.server.Store(nil)
+	return nil
+}
+
 // awaitServer keeps a shard from being updated before it knows whether it has been restored, since a repair could delete the update.
 func (db *DB) awaitServer(ctx context.Context, service string) error {
 	if service == identityService { // which the acceptors are asked about
@@ -153,18 +163,8 @@ func (db *DB) shardOf(service string) (name string, sharded bool, _ error) {
 		return service, false, err
 	}
 	r, err := shard.DecodeRecord(s.value)
-	name, sharded = holderOf(r, service)
+	name, sharded = r.HolderIn(service)
 	return name, sharded, err
-}
-
-// holderOf returns the name of the service's shard that a record belongs to, or else the service's.
-func holderOf(r shard.Record, service string) (name string, found bool) {
-	for n := range shard.MaxShards {
-		if name := shard.Name(shard.Service(service), n); shard.NewSelf(name, 0).Holder == r.Holder {
-			return name, true
-		}
-	}
-	return service, false
 }
 
 // checkOwned takes a slot's record.

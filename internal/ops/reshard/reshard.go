@@ -157,6 +157,8 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 		task, has := s.Mend()
 		if emptied, untold := s.Emptied(); untold {
 			return false, m.tellEmptied(ctx, s, emptied)
+		} else if has && task.Op == shard.Disown {
+			return false, m.endCopy(ctx, s, task)
 		} else if !has {
 			if d := s.Dispute(); d != tenures.Dispute() {
 				return false, nil
@@ -188,11 +190,21 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 func (m *Mover) tellEmptied(ctx context.Context, s shard.Survey, task shard.Task) error {
 	m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without some or all of their rows and keys", m.name(task.Shard), task.Range)
 	for n, t := range s {
-		if slices.ContainsFunc(t.Entries[task.First:task.Last+1], func(e shard.Entry) bool { return e.Phase == shard.Leftover }) {
+		if t.Any(task.Range, func(e shard.Entry) bool { return e.Phase == shard.Leftover }) {
 			if _, err := m.commit(ctx, n, shard.Keep, task.Head, nil); err != nil {
 				return err
 			}
 		}
 	}
 	return m.carryOut(ctx, task)
+}
+
+// endCopy disowns a copy that was under way, and leaves its rows until every slot has an owner. If its source has been
+// restored, the copy may have rows that the source has lost.
+func (m *Mover) endCopy(ctx context.Context, s shard.Survey, task shard.Task) error {
+	if slices.ContainsFunc(s, func(t *shard.Table) bool { return t.Any(task.Range, func(e shard.Entry) bool { return e.Doubt }) }) {
+		task.Op = shard.Keep
+	}
+	_, err := m.commit(ctx, task.Shard, task.Op, task.Head, nil)
+	return err
 }

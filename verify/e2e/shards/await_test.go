@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/wire"
@@ -134,7 +133,6 @@ func TestAResultFromBeforeASplitCanBeFetched(t *testing.T) {
 }
 
 func TestAPartFromBeforeASplitIsConfirmed(t *testing.T) {
-	knownbug.Fails(t, "part-300")
 	if _, err := awaitAfterASplit(t); err != nil {
 		t.Error(err)
 	}

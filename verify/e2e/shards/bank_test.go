@@ -184,8 +184,8 @@ func (b *bank) deposit(c *keelwright.Client, deposit string) keelwright.Result {
 	}))
 }
 
-// audit checks that the shards have each of the deposits once, at its owner, and nothing else.
-func (b *bank) audit(deposits ...string) {
+// survey returns every shard's table, once no part is held.
+func (b *bank) survey() shard.Survey {
 	b.Helper()
 	for _, store := range b.stores {
 		b.eventually("no part is held", func() bool { return len(must(store.Held(b.Context()))) == 0 })
@@ -197,7 +197,13 @@ func (b *bank) audit(deposits ...string) {
 		survey, errs = m.Survey(b.ctx(), len(b.branches))
 		return errors.Join(errs...) == nil
 	})
-	owned := 0
+	return survey
+}
+
+// audit checks that the shards have each of the deposits once, at its owner, and nothing else.
+func (b *bank) audit(deposits ...string) {
+	b.Helper()
+	survey, owned := b.survey(), 0
 	for n, branch := range b.branches {
 		want, got := map[string]int{}, branch.rows()
 		for _, deposit := range deposits {

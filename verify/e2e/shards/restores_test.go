@@ -9,7 +9,9 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
@@ -99,6 +101,10 @@ func TestARepairKeepsTheSourcesRowsIfTheTargetHasLostItsCopy(t *testing.T) {
 	b.deposit(b.dial("desk"), deposit)
 	b.moveOnce()
 	b.exchange(1, t.TempDir(), 1)
+	ctx, stop := context.WithCancel(b.ctx())
+	again := b.mover()
+	again.Report = func(string, ...any) { stop() } // it has begun to wait for a repair
+	b.wantError(again.Spread(ctx, 2), "run the command again")
 	b.wantError(b.mover().Repair(b.ctx(), 2), deposit)
 	if !slices.Contains(b.keys(0), deposit) {
 		t.Error("the only copy of a commit was deleted")
@@ -151,4 +157,62 @@ func TestAReplicaThatOutlivesARestoreSharesItsDoubtAndItsRepair(t *testing.T) {
 	b.restart(0)
 	b.deposit(c, "c/restarted")
 	b.audit("c/repaired", "c/restarted")
+}
+
+func TestARefusedSplitLeavesAnEmbeddedStoreWhole(t *testing.T) {
+	b := newBank(t, newEmbedded)
+	b.add()
+	other := newEmbedded(t).(embeddedBranch)
+	b.wantError(b.start(0, other.open(), keelwright.WithShards(1)).Wait(), keelwright.ErrWrongStore.Error())
+	if err := other.Update(b.ctx(), service, func(tx *embedded.Tx) error { return tx.Add("c", 1) }); err != nil {
+		t.Error(err)
+	}
+}
+
+// awaitAfterARestore commits a deposit, moves its slot, and takes one shard back to before both.
+func awaitAfterARestore(t *testing.T, n int) error {
+	b := newBank(t, newEmbedded).split(2)
+	early, c := b.exchange(n, b.branches[n].(embeddedBranch).dir, 0), b.dial("desk")
+	id := must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(customerIn(true)+"/first")) }))
+	check(b.mover().Spread(b.ctx(), 2))
+	b.exchange(n, early, uint64(2-n))
+	check(b.mover().Repair(b.ctx(), 2))
+	_, err := c.Await(b.ctx(), id, service)
+	return err
+}
+
+func TestAwaitDoesNotCallAChangeLostThatMayHaveMoved(t *testing.T) {
+	if err := awaitAfterARestore(t, 0); err == nil || !strings.Contains(err.Error(), "cannot tell") {
+		t.Errorf("Await gave %v", err)
+	}
+}
+
+func TestAwaitDoesNotConfirmAChangeThatItsNewOwnerHasLost(t *testing.T) {
+	knownbug.Fails(t, "shard-1011")
+	if awaitAfterARestore(t, 1) == nil {
+		t.Error("Await has confirmed a change that is in no shard")
+	}
+}
+
+func TestAFirstShardIsNoWholeServiceInAClusterThatHasNoRecordOfIt(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	b.moveOnce()
+	first := b.branches[0].(embeddedBranch)
+	check(errors.Join(b.served[0].Close(), first.Close()))
+	ctx, cancel := context.WithCancel(b.ctx())
+	defer cancel()
+	profile := keelwrighttest.New(t).ServiceProfile(service)
+	b.wantError(keelwright.Serve(ctx, profile, openEmbedded(t, first.dir).open(), keelwright.WithTrace(keelwright.Trace{Ready: cancel})), "KEELWRIGHT_SHARDED")
+}
+
+func TestARepairKeepsTheFirstShardsBackupOfASlotThatWasEmptied(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	deposit := customerIn(true) + "/only"
+	b.deposit(b.dial("desk"), deposit)
+	early := b.exchange(0, b.branches[0].(embeddedBranch).dir, 0)
+	check(b.mover().Spread(b.ctx(), 2))
+	b.exchange(1, t.TempDir(), 1)
+	check(b.mover().Repair(b.ctx(), 2))
+	b.exchange(0, early, 2)
+	b.wantError(b.mover().Repair(b.ctx(), 2), deposit)
 }
