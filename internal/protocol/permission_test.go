@@ -165,3 +165,17 @@ func TestABackupOfAServiceWithoutTransactionsIsRefused(t *testing.T) {
 		t.Errorf("whether the backup is refused is %t, and whether the store is served is %t", old.refused, next.hasEveryKey())
 	}
 }
+
+// A logical dump has the store's latest mark, and none of the parts that it holds.
+func TestALostCommitIsFoundThoughItWasHeldWhenTheMarksRose(t *testing.T) {
+	withLoss(t, 1, func(c *contest, data volume, part protocol.Part) *contestant {
+		n := c.serveVolume(data, 0)
+		n.marker.held = []protocol.Part{part}
+		c.heal()
+		c.accept(part, c.acceptors...)
+		c.run(5 * time.Second)
+		c.remove(n)
+		defer c.heal()
+		return c.serveVolume(data, 0)
+	})
+}

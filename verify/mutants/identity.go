@@ -159,6 +159,9 @@ var identityBugs = []bug{
 	{"covered-without-the-mark", "A member drops commits for a mark that only another has.", []edit{
 		{protocol, "delete(from.askedToCover, m.Service)", "delete(from.askedToCover, m.Service); m.Marks = nil"},
 	}},
+	{"held-part-covered", "A mark covers a commit that the store has yet to apply, which a logical dump loses.", []edit{
+		{protocol, "p.noteUnapplied(missing.Held)", "p.noteUnapplied(nil)"},
+	}},
 	{"doubt-covered", "A mark covers a part that the store is known to lack.", []edit{
 		{protocol, "s.doubted = doubted", "_ = doubted"},
 	}},

@@ -28,6 +28,9 @@ func (p *participant) Look(look coreparticipant.Look) {
 	var missing coreparticipant.Sight
 	var through int
 	p.job(0, func() {
+		for i := 0; look.Held && i < len(s.held); i++ {
+			missing.Held = append(missing.Held, s.held[i].Part)
+		}
 		if missing.LacksOwn = s.floors[look.Own.Series] < look.Own.Number; !missing.LacksOwn && (ok || p.w.chance(0.5)) {
 			s.forget(look.Raise)
 		}
