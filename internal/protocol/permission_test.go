@@ -179,3 +179,33 @@ func TestALostCommitIsFoundThoughItWasHeldWhenTheMarksRose(t *testing.T) {
 		return c.serveVolume(data, 0)
 	})
 }
+
+// The backup is made just after a replica has written its mark. The first process works on, and the replica then takes over, and dies.
+func TestABackupIsRefusedThoughOldMarksReturn(t *testing.T) {
+	t.Parallel()
+	c, data := newContest(1, 1), volume{}
+	mark := func(n uint64, state protocol.MarkState) protocol.StoreMark {
+		data[protocol.MarkSeries(n)] = 1
+		return protocol.StoreMark{Service: "vessel", Writer: protocol.MarkSeries(n), Count: 1, State: state}
+	}
+	var old []protocol.StoreMark
+	for n := range uint64(10) {
+		old = append(old, mark(100+n, protocol.Superseded))
+	}
+	replica, backup := mark(1, protocol.Serving), maps.Clone(data)
+	for i, a := range c.acceptors {
+		c.hand(c.acceptors[(i+1)%3], a, protocol.Marks{All: append([]protocol.StoreMark{replica, mark(2, protocol.Superseded)}, old...)})
+	}
+	twin := c.serveVolume(backup, 0)
+	if c.pass(3 * time.Second); twin.spoke {
+		t.Fatal("the backup is served")
+	}
+	c.remove(twin)
+	n := c.serveVolume(data, 0)
+	c.pass(6 * time.Second)
+	c.remove(n)
+	next := c.serveVolume(data, 0)
+	if c.heal(); !next.hasEveryKey() || next.marker.reads > 5 {
+		t.Errorf("once a later mark has followed them, whether the store is served is %t, after %d questions", next.hasEveryKey(), next.marker.reads)
+	}
+}

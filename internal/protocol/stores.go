@@ -81,7 +81,7 @@ type (
 	Post struct {
 		Version uint32
 		Own     StoreMark
-		Others  []StoreMark // with the states that it has found them to have
+		Others  []StoreMark // by writer, with the states that it has found them to have, and any counts that it found before it raised its own
 		Former  SeriesID    // the mark under which it last served, if it has drawn another
 		Lacks   SeriesID    // if not 0, it has served, and its store lacks something that this writer wrote
 		Failing bool        // the store does not answer, so another replica would serve better

@@ -46,6 +46,9 @@ var identityBugs = []bug{
 	{"retirement-after-replacement", "A retirement after a replacement counts as a blackout.", []edit{
 		{protocol, "s.closedUnrestarted.Plus(m.Unrestarted)", "nil"},
 	}},
+	{"marks-dropped-by-arrival", "A mark is dropped for four that arrived later, though they may be older.", []edit{
+		{protocol, "(needless || followed(m))", "(needless || true)"},
+	}},
 	{"marks-trimmed", "A checkpoint leaves out the stores' marks.", []edit{
 		{protocol, "bd.saveMarks(marks)", ""},
 	}},
