@@ -209,3 +209,31 @@ func TestABackupIsRefusedThoughOldMarksReturn(t *testing.T) {
 		t.Errorf("once a later mark has followed them, whether the store is served is %t, after %d questions", next.hasEveryKey(), next.marker.reads)
 	}
 }
+
+// No call fails, no mark is lost, and later commits are all there.
+func TestALostCommitIsFoundThoughItsTablesWentBackBetweenTwoMarks(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		c, data := afterADeath(1)
+		n := c.serveVolume(data, 0)
+		p := n.Machine.(*participant.Participant)
+		c.heal()
+		const commits = 500
+		for i := range uint32(commits) {
+			part := nthPart(i)
+			c.now += time.Millisecond
+			c.offer(c.acceptors[0], n, part)
+			p.Prepared(c.now, part, nil)
+			p.SyncBegan()
+			p.Synced(c.now)
+			c.hand(c.acceptors[0], n, protocol.Decision{ID: part.ID, Outcome: protocol.Committed})
+			if p.Finished(c.now, part, true); !lost || i < 105 || i > 126 {
+				data[seriesOf(part)] = 1
+			}
+		}
+		c.loses = func(protocol.Message) bool { return true }
+		if c.pass(time.Second); n.hasEveryKey() == lost || n.marker.reads > commits/8 {
+			t.Errorf("whether commits are lost is %t, and whether a key is free is %t, after %d questions", lost, n.hasEveryKey(), n.marker.reads)
+		}
+	}
+}

@@ -165,6 +165,9 @@ var identityBugs = []bug{
 	{"held-part-covered", "A mark covers a commit that the store has yet to apply, which a logical dump loses.", []edit{
 		{protocol, "p.noteUnapplied(missing.Held)", "p.noteUnapplied(nil)"},
 	}},
+	{"no-commit-sampled", "Tables that go back between two marks are never noticed.", []edit{
+		{protocol, "s.samples.note(p.Now, part)", ""},
+	}},
 	{"doubt-covered", "A mark covers a part that the store is known to lack.", []edit{
 		{protocol, "s.doubted = doubted", "_ = doubted"},
 	}},

@@ -37,6 +37,9 @@ const (
 	// idleLookInterval is how often a store that has no work has its mark checked and raised.
 	idleLookInterval = 5 * time.Second
 
+	// sampleInterval is far less than it takes to back a store up and to restore it; see samples.go.
+	sampleInterval = 20 * time.Millisecond
+
 	// partingWait is how long a process that is leaving waits for its last mark.
 	partingWait = time.Second
 
