@@ -89,4 +89,7 @@ func (t Tenure) Marks() []protocol.Epoch {
 	return []protocol.Epoch{tenureMark(t.Cluster, n), tenureMark("", n)}
 }
 
+// Next returns the mark that the store has once it has joined another cluster after ours.
+func (t Tenure) Next() protocol.Epoch { return tenureMark("", t.Marks()[0].Number+1) }
+
 func tenureMark(cluster string, n uint32) protocol.Epoch { return NamedMark("the cluster "+cluster, n) }
