@@ -14,6 +14,7 @@ import (
 // A participant runs the protocol's jobs on a model store, as the SDK's Serve does on a real one.
 type participant struct {
 	*process
+	lacked []hold // the parts that its looks have not found, in this life
 	hosting
 	store   *store
 	machine *coreparticipant.Participant
@@ -123,6 +124,10 @@ func (p *participant) Interrupt(part protocol.Part) {
 
 func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 	w := p.w
+	if !slices.Contains(p.store.services, part.Service) { // a thief has claimed this store's number, so its parts pass for a neighbour's
+		p.job(0, func() {}, func() { p.machine.Finished(p.clock(), part, true) })
+		return
+	}
 	w.onLearn(p, part, outcome)
 	ok, lost := !w.chance(w.storeErrors), false
 	p.job(0, func() {
