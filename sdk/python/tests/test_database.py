@@ -128,7 +128,7 @@ class Handles(Case):
 
         with self.vessel.pool.connection() as pooled:
             escape(pooled, "no handle")
-        self.kw.run(lambda tx: escape(self.vessel.open(tx, autocommit=True), "another transaction"), read_your_writes=True)
+        self.check_aborts(lambda tx: escape(self.vessel.open(tx, autocommit=True), "another transaction"), "applied: this handle belongs to another")
         asyncio.run(main())
         self.assertEqual(notes(), [])
 
@@ -158,7 +158,8 @@ class Handles(Case):
                     tasks.append(asyncio.create_task(later(None, "outside")))
 
             async with async_process() as app:
-                await app.kw.run(function)
+                with self.assertRaisesRegex(AbortedError, "wait for it"):
+                    await app.kw.run(function)
                 over.set()
                 return await asyncio.gather(*tasks, return_exceptions=True)
 
@@ -330,14 +331,14 @@ class Connections(Case):
     def test_a_pool_that_is_slow_to_connect_does_not_stop_later_transactions(self) -> None:
         hanging, over = threading.Event(), threading.Event()
 
-        class Slow(psycopg_pool.ConnectionPool):
-            def getconn(self, timeout: float | None = None) -> Any:
-                if not hanging.is_set():
-                    hanging.set()
-                    over.wait()
-                return super().getconn(timeout)
+        def slow(timeout: float) -> Any:
+            if not hanging.is_set():
+                hanging.set()
+                over.wait()
+            return getconn(timeout)
 
-        app = Process(self, kind=Slow)
+        app = Process(self)
+        getconn, app.pool.getconn = app.pool.getconn, slow
         self.enterContext(ThreadPoolExecutor(1)).submit(value, app, "SELECT 1")
         self.addCleanup(over.set)
         self.assertTrue(hanging.wait(60))
@@ -447,11 +448,6 @@ class Settings(Case):
                 north(conn := super().connect(*args, **options))
                 return conn
 
-        class ForEachBorrower(psycopg_pool.ConnectionPool):
-            def getconn(self, timeout: float | None = None) -> Any:
-                north(conn := super().getconn(timeout))
-                return conn
-
         north = saying("""SET "app"."region" = 'north'""")
         execute("CREATE FUNCTION choose(name text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || name, 'north', false)$$")
         self.addCleanup(execute, "DROP FUNCTION choose")
@@ -461,7 +457,6 @@ class Settings(Case):
             "as it connects": {"connection_class": Regional},
             "by a computed name": {"configure": saying("SELECT set_config('app.' || 'region', 'north', false)")},
             "by a routine": {"configure": saying("SELECT choose('region')")},
-            "in a subclass": {"kind": ForEachBorrower},
         }
         if hasattr(psycopg_pool.ConnectionPool, "check_connection"):  # since 3.2
             cases["in a check"] = {"check": north}

@@ -113,15 +113,17 @@ test("a program that uses the pool itself inside a transaction fails at once, ev
   assert.deepEqual(await notes(), []);
 });
 
-test("a handle that is kept in a shared variable is refused to another transaction", async () => {
-  await kw.run(async (tx) => {
+test("a handle that is kept in a shared variable is refused to another transaction, and neither commits", async () => {
+  let refusals = 0;
+  const outcome = await outcomeOf(async (tx) => {
     const client = await tx.db.connect();
     for (const shared of [tx.db, client]) {
       await assert.rejects(outside(() => kw.run(() => shared.query(insert, ["escaped"]).catch(() => {}))), { message: /another request's/ });
+      refusals++;
     }
     client.release();
-  }, applied);
-  assert.deepEqual(await notes(), []);
+  });
+  assert.deepEqual([refusals, outcome, await notes()], [2, "aborted", []]);
 });
 
 test("a handle needs no context, so it works from a queue that is older than the transaction", async (t) => {
