@@ -3,7 +3,7 @@ import type pg from "pg";
 import { UsageError } from "./errors.js";
 import { joinedCall } from "./fetch.js";
 import type { Pool } from "./pg.js";
-import { type Ordinary, Scope } from "./scope.js";
+import { type Ordinary, refusalUnlessOrdinary, Scope } from "./scope.js";
 
 /** The only way into a transaction. It is given to each handler, and is good until that returns. */
 export class Handle {
@@ -41,8 +41,11 @@ export class Handle {
   }
 
   /** Calls a service, which joins the transaction. The response is read whole, and no redirect is followed. */
-  readonly fetch = (service: string, input: string | URL | Request, init?: RequestInit): Promise<Response> =>
-    this.#scope ? joinedCall(this.#scope, service, this.#fetch, input, init) : this.#fetch(input, init);
+  readonly fetch = (service: string, input: string | URL | Request, init?: RequestInit): Promise<Response> => {
+    if (this.#place instanceof Scope) return joinedCall(this.#place, service, this.#fetch, input, init);
+    const refusal = refusalUnlessOrdinary(this.#place);
+    return refusal ? Promise.reject(refusal) : this.#fetch(input, init);
+  };
 
   /**
    * Lets the handler succeed with no statement and no call. Otherwise that fails, since such a handler has usually written

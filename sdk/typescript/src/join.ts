@@ -5,8 +5,8 @@ import type { ReadableStream } from "node:stream/web";
 
 import { Decline, describe, report, UsageError } from "./errors.js";
 import type { Link } from "./link.js";
-import { Ordinary, running, Scope } from "./scope.js";
-import { lengthHeader, type Message, refusalHeader, ticketHeader } from "./wire.js";
+import { Ordinary, refusal, running, Scope } from "./scope.js";
+import { lengthHeader, type Message, receiptsHeader, refusalHeader, ticketHeader } from "./wire.js";
 
 /** Node's request or response, or a framework's object that has it as `raw`, as Fastify's do. */
 export type Raw<T> = T | { raw: T };
@@ -41,6 +41,11 @@ export async function respond(request: Raw<IncomingMessage>, response: Raw<Serve
   const incoming: IncomingMessage & { originalUrl?: string } = rawOf(request);
   const ticket = incoming.headers[ticketHeader];
   const around = ordinaryOf(response);
+  if (around.joined) { // which has taken the ticket, so the request would pass for an ordinary one
+    around.answer?.headers.delete(receiptsHeader);
+    throw refusal([around.joined], "the handler was not run, since its request has run a joined handler already: " +
+      "wrap the whole route in one join, and leave it to the caller's run to try again");
+  }
   if (ticket === undefined) return running.run(around, () => checked(answer, around)).catch((thrown) => declined(thrown) ?? Promise.reject(thrown));
   let link: Link, joined: Message;
   try {
@@ -53,7 +58,7 @@ export async function respond(request: Raw<IncomingMessage>, response: Raw<Serve
   if (!joined.scope) return new Response(joined.body, { status: joined.status, headers: joined.headers });
   removeTicket(incoming);
   around.joined = new Scope(link, joined.scope, joined.client);
-  return handle(around.joined, rawOf(response), answer);
+  return (around.answer = await handle(around.joined, rawOf(response), answer));
 }
 
 async function handle(scope: Scope, outgoing: ServerResponse, answer: Answer): Promise<Response> {
@@ -62,8 +67,8 @@ async function handle(scope: Scope, outgoing: ServerResponse, answer: Answer): P
     reply = await scope.enclose(async () => whole(await checked(answer, scope)));
     if (outgoing.headersSent || outgoing.destroyed) throw new Error("the request was answered or closed before its handler had returned: only return the response");
   } catch (thrown) {
-    const refusal = declined(thrown);
-    [reply, failure] = [refusal && (await whole(refusal)), { thrown }];
+    const decline = declined(thrown);
+    [reply, failure] = [decline && (await whole(decline)), { thrown }];
   }
   let ended: Message;
   try {

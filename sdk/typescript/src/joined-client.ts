@@ -16,22 +16,34 @@ const objectHandlers = [
 
 let count = 0;
 
+/** What the pool's listeners ran on each real client as it last left the pool. */
+export const setUp = new WeakMap<object, { query: Query; result: unknown }[]>();
+
 /** What `tx.db.connect()` gives. All of a transaction's clients share one connection, so each statement asks the agent for its turn. */
 export class JoinedClient extends EventEmitter {
   readonly escapeIdentifier = pg.Client.prototype.escapeIdentifier;
   readonly escapeLiteral = pg.Client.prototype.escapeLiteral;
   readonly #scope: Scope;
+  readonly #listening?: EventEmitter;
   readonly #number = ++count;
   #last: Promise<unknown> = Promise.resolve();
   #state = "I";
   #quiet = false; // a COMMIT needs no reply
+  #acquired = false;
   #released = false;
   #closed = false;
 
-  constructor(scope: Scope) {
+  /**
+   * The real connection left the pool before the handler ran, so the pool's listeners could not see who it was for. They are
+   * given this client too, in its caller's context. The agent refuses what they may not do here, such as to change the session.
+   */
+  constructor(scope: Scope, pool: EventEmitter) {
     super();
     this.#scope = scope;
+    this.#listening = pool.listenerCount("acquire") > 0 ? pool : undefined;
     scope.busy++;
+    this.#listening?.emit("acquire", this);
+    this.#acquired = true;
   }
 
   query(config: unknown, ...rest: unknown[]): unknown {
@@ -40,16 +52,29 @@ export class JoinedClient extends EventEmitter {
     try {
       scope.checkUse();
       if (this.#released || this.#closed) throw scope.fail(new UsageError({ message: "this database client has been released or ended: take another from tx.db" }));
+      if (this.#acquired) query.encode();
     } catch (error) {
       return query.refuse(error);
     }
     if (query.isObject) return this.#submit(query, config as Record<string, unknown>);
     scope.busy++;
-    return query.answer(this.#inTurn(() => this.#send(query)).finally(() => scope.busy--));
+    const send = this.#acquired ? () => this.#send(query) : () => this.#setUp(query);
+    return query.answer(this.#inTurn(send).finally(() => scope.busy--));
+  }
+
+  /** A listener's statement that the real connection has had already does not depend on the caller, and is not run twice. */
+  async #setUp(query: Query): Promise<unknown> {
+    const { link, token } = this.#scope;
+    const borrowed = await link.request({ op: "borrow", scope: token });
+    const real = borrowed && link.loans?.get(borrowed)?.client;
+    const earlier = real && setUp.get(real)?.find((made) => query.repeats(made.query));
+    // Nobody waits for a listener, so a rejection would end the process.
+    return earlier ? earlier.result : this.#send(query).catch((error) => void this.#scope.fail(error));
   }
 
   readonly release = (destroy?: Error | boolean): void => {
     if (this.#released) throw new Error("Release called on client which has already been released to the pool.");
+    this.#listening?.emit("release", destroy, this);
     this.#released = true;
     this.#scope.busy--;
     if (destroy) void this.end();
@@ -109,8 +134,9 @@ export class JoinedClient extends EventEmitter {
     this.#state = reply?.state ?? this.#state;
     this.#quiet = reply?.quiet ?? false;
     const tag = reply?.text && { command: reply.text.split(" ")[0], rowCount: null, oid: null, rows: [], fields: [] };
-    if (reply && !reply.error && !(query.isObject && tag)) return tag || result;
-    if (failure && (failure.code ?? "") === (reply?.error?.cause ?? "")) {
+    const stands = reply && !reply.error;
+    if (stands && !failure && !(query.isObject && tag)) return tag || result;
+    if (failure && (stands || (failure.code ?? "") === (reply?.error?.cause ?? ""))) {
       if (query.isObject) return; // it has had the error
       throw failure;
     }

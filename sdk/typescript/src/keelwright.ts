@@ -8,10 +8,11 @@ import { Handle } from "./handle.js";
 import { deliver, type Raw, respond, type Route } from "./join.js";
 import { Link } from "./link.js";
 import type { Pool } from "./pg.js";
-import { outside, runningScope, Scope } from "./scope.js";
+import { checkMayBegin, outside, Scope } from "./scope.js";
 import { type Bytes, decode, encode, type Message, protocolVersion, type Request, type Trace, traceOf } from "./wire.js";
 
 const reconnectPauseMs = 50;
+const pollMs = 10;
 const requestWaitMs = 2_000; // for an agent that is restarting
 const startWaitMs = 30_000; // for one that is starting beside this process
 const closeWaitMs = 5_000;
@@ -58,6 +59,9 @@ export class Keelwright {
     const socket = options.socket ?? process.env.KEELWRIGHT_AGENT;
     if (typeof options !== "object" || typeof socket !== "string" || !socket) {
       throw new TypeError("give the path of the Keelwright agent's socket as { socket }, or in the variable KEELWRIGHT_AGENT");
+    }
+    for (const name of Object.keys(options)) {
+      if (!["socket", "pool", "fetch", "trace", "onError"].includes(name)) throw new TypeError(`Keelwright has no option "${name}"`);
     }
     if (options.pool && typeof options.pool.handleFor !== "function") {
       throw new TypeError('the pool must be a Pool of "keelwright/pg", which refuses statements that would miss their transaction');
@@ -141,15 +145,14 @@ export class Keelwright {
     const drain = async () => {
       if (this.#handlers.size > 0) await link?.request({ op: "serve", services: [] });
       await Promise.allSettled(this.#inProgress);
+      while (link?.loans?.any && !link.failure) await sleep(pollMs); // a handler's work is prepared on its connection, after it has returned
     };
     await Promise.race([drain(), sleep(closeWaitMs, undefined, { ref: false })]);
     await this.#dialled?.close();
   }
 
   async #transact(request: Request, options: TransactionOptions, code?: (tx: Transaction) => unknown): Promise<Message> {
-    if (request.op !== "lookup" && request.op !== "await" && runningScope()) {
-      throw new UsageError({ message: `${request.op} cannot be part of another transaction: make a step or a joined call instead` });
-    }
+    if (request.op !== "lookup" && request.op !== "await") checkMayBegin(request.op);
     const { key, readYourWrites, timeoutMs, trace, ...others } = options;
     for (const name in others) throw new TypeError(`${request.op} has no option "${name}"`); // it may be a misspelt key
     if (key !== undefined && (typeof key?.service !== "string" || typeof key.key !== "string")) {
@@ -194,7 +197,7 @@ export class Keelwright {
   async #link(waitMs: number): Promise<Link> {
     // If each request waited afresh for an agent that stays away, its callers would run out of threads.
     const latest = waitMs === startWaitMs ? Infinity : this.#lost + requestWaitMs;
-    for (const giveUp = Math.min(performance.now() + waitMs, latest); !this.connected; await sleep(reconnectPauseMs / 5)) {
+    for (const giveUp = Math.min(performance.now() + waitMs, latest); !this.connected; await sleep(pollMs)) {
       if (this.#closing) throw new KeelwrightError({ message: "this Keelwright has been closed" });
       if (performance.now() > giveUp) {
         throw new KeelwrightError({ message: `the Keelwright agent at ${this.#options.socket} is not ready: ${this.#problem}` });

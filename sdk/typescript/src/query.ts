@@ -1,3 +1,8 @@
+import { isDeepStrictEqual } from "node:util";
+
+import pg from "pg";
+import utils from "pg/lib/utils.js";
+
 /** pg's `query`, in all of its forms. */
 export type QueryMethod = (config: unknown, ...rest: unknown[]) => unknown;
 
@@ -11,6 +16,14 @@ interface Config {
   cursor?: Config; // of pg-query-stream
 }
 
+/** What pg reads of a configuration, besides its values and its callback. A tagged template has getters, which a spread would lose. */
+const settings = ["text", "name", "rows", "types", "rowMode", "queryMode", "binary", "portal", "query_timeout"];
+
+function encoded(value: unknown): unknown {
+  const prepared = utils.prepareValue(value);
+  return Buffer.isBuffer(prepared) ? Buffer.from(prepared) : prepared;
+}
+
 /** The arguments of one call of `query`. */
 export class Query {
   /** It is a query object, such as a cursor, which pg hands the server's messages to. */
@@ -18,24 +31,36 @@ export class Query {
   readonly text: string;
   /** The same call in a form that returns a promise, unless it is an object's. */
   readonly args: [unknown, ...unknown[]];
-  readonly #values: unknown;
+  readonly #source: Config;
   readonly #callback?: Callback;
 
   constructor(given: unknown, rest: unknown[]) {
-    const config: Config = typeof given === "string" ? { text: given } : (given ?? {});
-    const source = config.cursor ?? config;
+    const config: Config = typeof given === "string" ? { text: given } : Object(given);
     this.isObject = typeof config.submit === "function";
-    this.text = String(source.text ?? "");
-    this.#values = Array.isArray(rest[0]) ? rest[0] : source.values;
     this.#callback = [...rest, config.callback].find((arg): arg is Callback => typeof arg === "function");
-    // A tagged template keeps its text and values in getters, which a copy would lose.
-    const plain = config.callback ? Object.create(config, { callback: { value: undefined, writable: true } }) : given;
-    this.args = this.isObject ? [given, ...rest] : [plain, ...rest.filter((arg) => typeof arg !== "function")];
+    this.#source = this.isObject ? (config.cursor ?? config) : {
+      ...config,
+      ...Object.fromEntries(settings.map((name) => [name, Reflect.get(config, name)])),
+      values: (typeof rest[0] !== "function" && rest[0]) || config.values,
+      callback: undefined,
+    };
+    this.text = String(this.#source.text ?? "");
+    this.args = this.isObject ? [given, ...rest] : [given && this.#source];
+  }
+
+  /** Encodes the values now, as an idle client of pg does, since the caller may reuse them before the query's turn. A cursor has done so itself. */
+  encode(): void {
+    const source = this.#source;
+    if (Array.isArray(source.values) && (!this.isObject || this.args[0] instanceof pg.Query)) source.values = source.values.map(encoded);
+  }
+
+  repeats(other: Query): boolean {
+    return !this.isObject && isDeepStrictEqual(this.#source, other.#source);
   }
 
   /** The parameters that may be the name of a setting. */
   get strings(): string[] | undefined {
-    return /set_config/i.test(this.text) ? [this.#values].flat().filter((value) => typeof value === "string") : undefined;
+    return /set_config/i.test(this.text) ? [this.#source.values].flat().filter((value) => typeof value === "string") : undefined;
   }
 
   /** Gives the outcome of a query that is no object in the way that its caller expects. */

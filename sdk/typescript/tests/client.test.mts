@@ -40,11 +40,24 @@ test("close lets a request in progress finish", async () => {
   await assert.rejects(closing.commit({ vessel: "" }), { name: "RefusedError", message: /closed/ });
 });
 
+test("close lets a handler's work reach its vote", async (t) => {
+  const [closing] = another(t, {}, { socket: process.env.BILLING_AGENT });
+  await closing.serve({
+    async billing(_, tx) {
+      void closing.close();
+      await tx.db.query(insert, ["a"]);
+    },
+  });
+  await kw.run((tx) => tx.step("billing", "").then(() => sleep(50)), applied);
+  assert.deepEqual(await notes(), ["a"]);
+});
+
 test("bad input gets a clear error, and the connection survives it", async () => {
   const bad = (value: unknown) => value as never;
   await kw.serve({ vessel: ({ payload }, tx) => (tx.mayDoNothing(), payload.length > 0 ? bad({}) : "fine") });
   const cases: [() => unknown, RegExp][] = [
     [() => new Keelwright({ socket: "" }), /KEELWRIGHT_AGENT/],
+    [() => new Keelwright(bad({ sockets: "/run/other.sock" })).close(), /no option "sockets"/],
     [() => new Keelwright({ pool: bad(new pg.Pool()) }), /must be a Pool of "keelwright\/pg"/],
     [() => kw.run((tx) => tx.fetch("http://billing/", bad(undefined))), /name of a service/],
     [() => kw.commit(bad("vessel")), /object from services to payloads/],

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import express from "express";
+import fastify from "fastify";
 import { Decline, type Handle, Keelwright, ordinary } from "keelwright";
 
 import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf } from "./harness.mjs";
@@ -109,6 +110,25 @@ test("the code that makes a response's stream is part of the handler", async (t)
   assert.equal(await outcomeOf((tx) => call(tx, `${url}/broken`)), "aborted");
   await checkJoined((tx) => call(tx, url), ["a", "b"]);
 });
+
+for (const [how, first] of Object.entries({
+  failed: () => Promise.reject(new Error("a deadlock")),
+  declined: () => Promise.reject(new Decline("no credit")),
+  succeeded: () => new Response(),
+})) {
+  test(`a request whose joined handler has ${how} runs no second one, and aborts even if that is ignored`, async (t) => {
+    const [one, other] = [noting("first", first), noting("second")];
+    let refusal: unknown;
+    const server = fastify({ forceCloseConnections: true }).get("/", async (request, reply) => {
+      const answer = await one(request as never, reply).catch(() => new Response());
+      return other(request as never, reply).catch((error) => ((refusal = error), answer));
+    });
+    t.after(() => server.close());
+    const url = await server.listen({ host: "127.0.0.1", port: 0 });
+    assert.deepEqual([await outcomeOf((tx) => call(tx, url).catch(() => {})), await notes()], ["aborted", []]);
+    assert.match(String(refusal), /has run a joined handler already/);
+  });
+}
 
 test("the wrapper cannot be used as middleware", async (t) => {
   const url = await listen(t, app().use((request, response, next) => billing.join(() => next() as never)(request, response, next), () => {}));

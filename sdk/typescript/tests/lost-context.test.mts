@@ -8,7 +8,7 @@ import express from "express";
 import fastify from "fastify";
 import { ordinary, outside } from "keelwright";
 
-import { another, applied, billing, call, checkJoined, db, insert, kw, listen, notes, plainly } from "./harness.mjs";
+import { another, applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf, plainly } from "./harness.mjs";
 
 const nobodys = /in no request/;
 const json = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify({ note: "a".repeat(90_000) }) };
@@ -53,6 +53,26 @@ test("a queue that middleware made is refused while the joined handler runs", as
   })));
   await assert.rejects(kw.run((tx) => call(tx, url), applied), { name: "AbortedError", message: /inside a Keelwright transaction/ });
   assert.deepEqual(await notes(), []);
+});
+
+test("a request's own handle and context are refused in the middle of its run, which then aborts", async (t) => {
+  const older = queue(t);
+  const charges = await listen(t, billing.join((_, tx) => tx.db.query(insert, ["invoice"]).then(() => new Response())));
+  const outcomes: string[] = [];
+  const url = await listen(t, kw.join(async (_, route) => {
+    const own = queue(t);
+    for (const slip of [
+      () => call(route, charges),
+      () => older(() => call(route, charges)),
+      () => older(() => route.db.query(insert, ["escaped"])),
+      () => own(() => db.query(insert, ["escaped"])),
+      () => kw.run(() => {}),
+    ]) outcomes.push(await outcomeOf((tx) => tx.db.query(insert, ["half"]).then<unknown>(slip).catch(() => {})));
+    outcomes.push(await outcomeOf((tx) => own(() => tx.db.query(insert, ["joined"])).then(() => outside(() => route.db.query(insert, ["meant"])))));
+    return call(route, charges);
+  }));
+  assert.equal((await fetch(url)).status, 200);
+  assert.deepEqual([outcomes, await notes()], [[...Array(5).fill("aborted"), "committed"], ["invoice", "joined", "meant"]]);
 });
 
 test("a handle works from any queue, with a ticket or without", async (t) => {
