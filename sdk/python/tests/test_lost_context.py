@@ -2,15 +2,18 @@
 
 import asyncio
 import contextvars
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
 import psycopg
 import psycopg_pool
-from support import INSERT, Process, async_process, notes
+from support import INSERT, URL, Process, async_process, joining, notes
 from test_boundary import Routes, get
 
 import keelwright
@@ -93,6 +96,45 @@ class LostContext(Routes):
             return self.wsgi(work)(environ, start_response)
 
         self.check_aborts(get(self.serve_wsgi(providing)), "no handle")
+
+    def test_a_requests_own_handle_and_context_are_refused_in_the_middle_of_its_run_which_then_aborts(self) -> None:
+        def work(route: Handle) -> None:
+            def function(slip: Callable[[], object], tx: Transaction) -> None:
+                self.vessel.write(tx, "booking")
+                with suppress(UsageError):
+                    slip()
+
+            request = contextvars.copy_context()
+            for slip in (
+                lambda: charges.get("/", **joining(route)),
+                lambda: self.threads.submit(charges.get, "/", **joining(route)).result(),
+                lambda: self.threads.submit(self.billing.write, route, "escaped").result(),
+                lambda: request.run(self.billing.write_plainly, "escaped"),
+                lambda: self.kw.run(id),
+                keelwright.outside()(lambda: self.billing.write(route, "meant")),
+            ):
+                try:
+                    self.kw.run(partial(function, slip), read_your_writes=True)
+                    outcomes.append("committed")
+                except AbortedError:
+                    outcomes.append("aborted")
+            charges.get("/", **joining(route))
+
+        outcomes: list[str] = []
+        charges = self.serve_wsgi(self.wsgi(self.charge))
+        self.serve_wsgi(self.wsgi(work)).get("/").raise_for_status()
+        self.assertEqual((outcomes, notes()), (5 * ["aborted"] + ["committed"], ["booking", "invoice", "meant"]))
+
+    def test_a_handler_that_is_the_first_to_import_psycopg_is_refused_too(self) -> None:
+        program = f"""if True:
+            import keelwright
+            def function(tx):
+                import psycopg
+                psycopg.connect({URL!r}, autocommit=True).execute({INSERT!r}, ["escaped"])
+            keelwright.Keelwright().run(function)
+        """
+        self.assertRegex(subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=False).stderr, "AbortedError.*no handle")
+        self.assertEqual(notes(), [])
 
     def test_a_handle_works_in_any_thread_with_a_ticket_or_without(self) -> None:
         client = self.serve_wsgi(self.wsgi(lambda tx: self.threads.submit(self.charge, tx).result()))

@@ -9,6 +9,7 @@ from typing import Any, TypeVar, overload
 from ._errors import UsageError
 from ._exchange import refuse_lazy
 from ._held import ADMITTED_KEY, Admitted
+from ._ordinary import tries_of_request
 from ._scope import Handle, Ordinary
 
 _R = TypeVar("_R")
@@ -63,7 +64,7 @@ def _admitted(request: object) -> Admitted | None:
 @contextmanager
 def _part(admitted: Admitted | None) -> Iterator[Handle]:
     if admitted is None:
-        with Ordinary() as handler:
+        with Ordinary(tries=tries_of_request()) as handler:
             yield Handle(None, handler)
     else:
         with admitted.begin() as scope:

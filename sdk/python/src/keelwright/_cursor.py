@@ -1,7 +1,8 @@
 """A guest's cursors. Each is a real cursor of the borrowed connection, whose methods that reach the server first get their turn."""
 
+import copy
 import functools
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -10,6 +11,7 @@ from psycopg import sql
 from psycopg.pq import TransactionStatus
 
 from ._either import settled
+from ._errors import UsageError, describe
 
 if TYPE_CHECKING:
     from ._guest import Guest
@@ -32,6 +34,10 @@ def _derived(ours: type, pools: type) -> Any:
     return ours if pools is own else type(pools.__name__, (pools, ours), {})
 
 
+def _values(params: Any) -> Iterable[Any]:
+    return params.values() if isinstance(params, Mapping) else params or ()
+
+
 class _Unnamed:
     connection: Any = None  # the guest
     _tag: str | None = None  # of a command that the agent carried out
@@ -43,8 +49,29 @@ class _Unnamed:
         return self.connection.do(self._statement(self._text(query), [params], self._psycopg("execute", query, params, **options), self))
 
     def executemany(self, query: Any, params_seq: Any, **options: Any) -> Any:
-        sets = list(params_seq)  # a generator could make statements of its own, and a statement may be run twice
-        return self.connection.do(self._statement(self._text(query), sets, self._psycopg("executemany", query, sets, **options), None))
+        return self.connection.do(self._batch(query, params_seq, options))
+
+    async def _batch(self, query: Any, rows: Any, options: dict[str, Any]) -> None:
+        """Takes all of the rows first, since a generator could make statements of its own, and a statement may be run twice."""
+        sets, raised = [], None
+        try:
+            for row in rows:
+                sets.append(row if type(rows) in (list, tuple) else self._copied(row))
+        except Exception as error:  # psycopg would have sent the earlier rows by now
+            raised = error
+        if sets or not raised:
+            await self._statement(self._text(query), sets, self._psycopg("executemany", query, sets, **options), None)
+        if raised:
+            raise raised
+
+    def _copied(self, row: Any) -> Any:
+        """Psycopg encodes a row before it asks for the next, so a generator may reuse the row, or anything in it."""
+        try:
+            views = {id(value): bytes(value) for value in _values(row) if isinstance(value, memoryview)}  # which deepcopy refuses
+            return copy.deepcopy(row, views)
+        except Exception as error:
+            refusal = UsageError(f"in a Keelwright transaction executemany copies each row of an iterator, and could not ({describe(error)}): give it a list")
+            raise self.connection._scope.fail(refusal) from error
 
     def _text(self, query: Any) -> str:
         if isinstance(query, sql.Composable):
@@ -57,8 +84,7 @@ class _Unnamed:
             raise psycopg.InterfaceError("the cursor is closed")
         strings = None
         if "set_config" in text.lower():  # the agent looks in them for the names of settings
-            values = (value for params in sets for value in (params.values() if isinstance(params, Mapping) else params or ()))
-            strings = [value for value in values if isinstance(value, str)]
+            strings = [value for params in sets for value in _values(params) if isinstance(value, str)]
         self._tag, stands = None, False
         try:
             self._tag = await self.connection.statement(text, run, strings)

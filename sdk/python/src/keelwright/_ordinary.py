@@ -8,7 +8,8 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 from ._errors import UsageError
-from ._scope import Ordinary, current, refuse_in_transaction
+from ._scope import Ordinary, Scope, current
+from ._started import started
 
 _ordinary: ContextVar[Ordinary | None] = ContextVar("keelwright_ordinary", default=None)
 
@@ -26,18 +27,45 @@ def within(ordinary: Ordinary | None) -> Iterator[None]:
 @contextmanager
 def unscoped() -> Iterator[None]:
     """Keeps a block from passing on a transaction's context."""
-    outer = current.set(None)
+    outer, outer_started = current.set(None), started.set(None)
     try:
         yield
     finally:
         current.reset(outer)
+        started.reset(outer_started)
 
 
 @contextmanager
 def outside() -> Iterator[None]:
     """Lets a block, and the tasks that it starts, make statements and calls that belong to no transaction. Those are never undone."""
-    with unscoped(), within(Ordinary()):
+    with unscoped(), within(Ordinary(outside=True)):
         yield
+
+
+def tries_of_request() -> set[Scope]:
+    """Returns the tries that the calling code's request is in the middle of."""
+    request = _ordinary.get()
+    return request.tries if request and not request.outside else set()
+
+
+@contextmanager
+def trying(scope: Scope) -> Iterator[None]:
+    """Is the extent of a try. The request that called run is refused meanwhile, since the function could use its handle or its context by mistake."""
+    tries = tries_of_request()
+    tries.add(scope)
+    try:
+        with scope:
+            yield
+    finally:
+        tries.discard(scope)
+
+
+def refuse_nested(op: str) -> None:
+    """Refuses a transaction that would seem to be part of another. One request may have several side by side."""
+    request = _ordinary.get()
+    joined = request.joined if request and request.joined and not request.joined.ended else None
+    if scope := current.get() or joined:
+        raise scope.fail(UsageError(f"{op} cannot be part of another transaction: make a step or a joined call instead"))
 
 
 def shed_once() -> bool:
@@ -52,12 +80,14 @@ def shed_once() -> bool:
 
 def refuse_unless_ordinary(what: str, remedy: str, handler: Ordinary | None = None) -> None:
     """Lets work through only if its context, or the handle of a handler with no ticket, shows that no transaction is waiting for it."""
-    refuse_in_transaction(what, remedy)
-    for ordinary in handler, _ordinary.get():
-        if ordinary and ordinary.joined and not ordinary.joined.ended:
-            raise ordinary.joined.refuse(what, remedy)
-        if ordinary and not ordinary.ended:
-            return
+    scope, caller = current.get(), _ordinary.get()
+    if not scope and caller and caller.outside:
+        return
+    places = [place for place in (handler, caller) if place]
+    if refusals := [each.refuse(what, remedy) for each in (scope, *(each for place in places for each in place.scopes())) if each]:
+        raise refusals[0]
+    if not all(place.ended for place in places):
+        return
     raise UsageError(
         f"{what}, and its code is in no request that Keelwright's middleware is serving, so it may be meant for a transaction, and was refused: "
         f"{remedy}, or use keelwright.outside() for work that belongs to no transaction"

@@ -9,6 +9,7 @@ from ._agent import START_WAIT, Agent
 from ._errors import KeelwrightError
 from ._exchange import BaseTransaction, Exchange, Part, refuse_lazy
 from ._link import Link
+from ._ordinary import trying
 from ._types import Key, Outcome, Payloads, Result, Trace, encode, ops_of, result_of
 from ._wire import Message
 
@@ -88,7 +89,7 @@ class Keelwright(Agent):
             while (message := await messages.get()) and "event" in message:
                 if (scope := exchange.on_event(link, message)) and function:
                     try:
-                        with scope:
+                        with trying(scope):
                             refuse_lazy(await function(Transaction(scope, exchange.trace)))
                     except Exception as raised:
                         exchange.raised = raised

@@ -119,9 +119,12 @@ class _Call:
 
 def _scope_of(request: httpx.Request) -> Scope | None:
     usage = 'extensions={"keelwright": tx}'
-    if "keelwright" in request.extensions:
-        return scope_of(request.extensions["keelwright"], usage)
-    refuse_unless_ordinary("this request has no handle", f"give it {usage}")
+    if "keelwright" not in request.extensions:
+        refuse_unless_ordinary("this request has no handle", f"give it {usage}")
+    elif scope := scope_of(tx := request.extensions["keelwright"], usage):
+        return scope
+    else:
+        refuse_unless_ordinary("this request has the handle of a route that is in no transaction", "inside run, give it the function's own", tx._ordinary)
     return None
 
 

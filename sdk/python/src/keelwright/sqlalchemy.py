@@ -23,6 +23,8 @@ __all__ = ["AsyncDatabase", "Database"]
 
 _USAGE = "db.engine(tx)"
 
+_infos: dict[object, dict[Any, Any]] = {}  # what the application has noted about each connection that is on loan
+
 
 class Database(BaseDatabase):
     """The service's database. Make one, before the process serves. Each open transaction takes one of the engine's connections."""
@@ -57,8 +59,12 @@ class AsyncDatabase(BaseDatabase):
 
 def _watch(engine: Engine) -> None:
     """Notes which connections are out of an engine's pool. A pool that dispose makes has the same listeners."""
-    event.listen(engine, "checkout", lambda _conn, record, _proxy: taken.update({record.driver_connection: None}))
+    event.listen(engine, "checkout", _note_taken)
     event.listen(engine, "reset", lambda conn, _record, _state: taken.pop(engine.dialect.get_driver_connection(conn), None), insert=True)
+
+
+def _note_taken(_conn: object, record: Any, _proxy: object) -> None:
+    taken[record.driver_connection] = None
 
 
 class _HandlersPool:
@@ -78,14 +84,22 @@ class _HandlersPool:
 
 
 def _with_pool(engine: Engine, pool: Any) -> Engine:
-    """The copy shares the engine's dialect, listeners, options and compiled statements."""
+    """The copy shares the engine's dialect, options, compiled statements and listeners, but not those of its pool."""
     copied = copy.copy(engine)
     copied.pool = pool
     return copied
 
 
 def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
-    return _with_pool(engine, NullPool(connect, dialect=engine.dialect))
+    """The real connection left the pool before the handler ran, so the pool's listeners could not see who it was for.
+    They are given each guest too, in its caller's context. The agent refuses what they may not do there, such as to change the session."""
+    guests = NullPool(connect, dialect=engine.dialect)
+    event.listen(guests, "connect", lambda conn, record: record.info.update(_infos.get(engine.dialect.get_driver_connection(conn).real, {})))
+    if checkouts := [listener for listener in engine.pool.dispatch.checkout if listener is not _note_taken]:
+        for name, listeners in ("checkout", checkouts), ("checkin", list(engine.pool.dispatch.checkin)):
+            for listener in listeners:
+                event.listen(guests, name, listener)
+    return _with_pool(engine, guests)
 
 
 def _checked(engine: Any, is_async: bool) -> Engine:
@@ -107,9 +121,11 @@ async def _checkout(engine: Any) -> AsyncIterator[Any]:
     async with AsyncExitStack() as stack:
         conn = await entered(stack, engine.connect())
         driver = getattr(conn, "sync_connection", conn).connection.driver_connection
+        _infos[driver] = conn.info
         try:
             yield driver
         finally:
+            del _infos[driver]
             if driver.closed:
                 await settled(conn.invalidate())
 

@@ -73,6 +73,28 @@ class Engines(Case):
         event.listen(self.engine, "begin", lambda conn: conn.execute(text("SET LOCAL app.tenant = 'acme'")))
         self.check_joined(function, ["north acme"])
 
+    def test_a_pools_listener_that_sets_a_session_up_for_its_caller_is_not_passed_over(self) -> None:
+        def on_checkout(driver: Any, record: Any, _proxy: object) -> None:
+            out.append(record.info["noted"])
+            if tenant.get(""):
+                driver.execute(f"SET app.tenant = {tenant.get()}")
+                driver.commit()
+
+        def function(tx: Transaction) -> None:
+            with self.db.engine(tx).begin() as conn:
+                conn.execute(NOTE, {"note": tenant.get("nobody")})
+            self.assertEqual(len(out), 1)
+
+        tenant: contextvars.ContextVar[str] = contextvars.ContextVar("tenant")
+        out: list[bool] = []
+        event.listen(self.engine, "connect", lambda _driver, record: record.info.update(noted=True))
+        event.listen(self.engine, "checkout", on_checkout)
+        event.listen(self.engine, "checkin", lambda *_: out.pop())
+        self.kw.run(function, read_your_writes=True)
+        tenant.set("acme")
+        self.check_aborts(function, "SET LOCAL")
+        self.assertEqual(notes(), ["nobody"])
+
     def test_any_plain_engine_is_refused_even_if_its_error_is_ignored(self) -> None:
         def escaping(escape: Any) -> Any:
             def function(tx: Transaction) -> None:
