@@ -23,6 +23,8 @@ final class Agent {
    */
   private static final Duration RESTART_WAIT = Duration.ofSeconds(2);
 
+  volatile EarlyHooks hooks = new EarlyHooks(hook -> false);
+
   private final Path socket;
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final Thread connector = Keelwright.daemon("connector", this::stayConnected);

@@ -22,13 +22,51 @@ record EarlyHooks(Predicate<Object> mayRunEarly) {
     }
   }
 
+  /** Has Spring's transaction, if there is one, checked before it commits. Spring also runs its hooks when it has no connection to commit. */
+  void watch(Scope scope) {
+    if (SPRING) {
+      Spring.watch(scope);
+    }
+  }
+
+  /** It spells out every method, since before Spring 5 none has a default. */
+  private record Watch(Scope scope) implements TransactionSynchronization {
+    @Override
+    public void beforeCommit(boolean readOnly) {
+      try {
+        if (!(scope instanceof Transaction && scope.hasEnded())) { // or Spring's transaction is around run, which has given the outcome
+          scope.agent.hooks.check(scope);
+        }
+      } catch (SQLException refusal) {
+        throw new IllegalStateException(refusal.getMessage(), refusal);
+      }
+    }
+
+    @Override public void suspend() {}
+    @Override public void resume() {}
+    @Override public void flush() {}
+    @Override public void beforeCompletion() {}
+    @Override public void afterCommit() {}
+    @Override public void afterCompletion(int status) {}
+  }
+
   /** It is loaded only if Spring is there. */
   private static final class Spring {
+    /** With this, Spring only closes a connection that it has taken for a method with no database transaction. */
+    private static final String CLOSES_A_CONNECTION = "org.springframework.jdbc.datasource.DataSourceUtils$ConnectionSynchronization";
+
+    static void watch(Scope scope) {
+      if (TransactionSynchronizationManager.isSynchronizationActive()) {
+        TransactionSynchronizationManager.registerSynchronization(new Watch(scope)); // it keeps a set, so this adds only one
+      }
+    }
+
     static Object firstAfterCommit(Predicate<Object> among) {
       if (!TransactionSynchronizationManager.isSynchronizationActive()) {
         return null;
       }
       return TransactionSynchronizationManager.getSynchronizations().stream()
+          .filter(hook -> !(hook instanceof Watch) && !hook.getClass().getName().equals(CLOSES_A_CONNECTION))
           .filter(hook -> overrides(hook, "afterCommit") || overrides(hook, "afterCompletion", int.class)).filter(among).findFirst().orElse(null);
     }
 

@@ -2,6 +2,7 @@ package io.github.keelwright;
 
 import java.lang.reflect.Method;
 import java.sql.Array;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -9,6 +10,7 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLXML;
 import java.sql.Savepoint;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,6 @@ final class JoinedConnection extends GuardedConnection {
   private final Scope scope;
   private final Turns turns;
   private final Loan loan;
-  private final EarlyHooks hooks;
 
   /** Held during every call but those that interrupt one. It guards the fields below. */
   private final ReentrantLock inCall = new ReentrantLock();
@@ -39,12 +40,11 @@ final class JoinedConnection extends GuardedConnection {
   private int savepoints;
   private volatile boolean closed;
 
-  JoinedConnection(Scope scope, Turns turns, EarlyHooks hooks) throws SQLException {
+  JoinedConnection(Scope scope, Turns turns) throws SQLException {
     super(turns.loan.connection());
     this.scope = scope;
     this.turns = turns;
     this.loan = turns.loan;
-    this.hooks = hooks;
     this.autoCommit = loan.poolsAutoCommit();
     this.readOnly = loan.use(loan.connection()::isReadOnly);
   }
@@ -193,12 +193,31 @@ final class JoinedConnection extends GuardedConnection {
         throw refuse(scope, "a batch of queries that write cannot run while another connection's database transaction is open: end that first");
       }
       text.clearBatch();
-      return forward(statement, method, null);
+      try {
+        return forward(statement, method, null);
+      } catch (BatchUpdateException e) {
+        throw undone(e);
+      }
     });
     if (result == Turns.NOT_RUN) {
       throw refuse(scope, "a batch cannot begin or end a database transaction: use the connection's commit and rollback");
     }
     return result;
+  }
+
+  /** The driver sends a long batch in pieces, and takes each for committed. But here a batch is one statement, and all of it fails. */
+  private BatchUpdateException undone(BatchUpdateException e) {
+    long[] counts = e.getLargeUpdateCounts();
+    if (Arrays.stream(counts).allMatch(count -> count == Statement.EXECUTE_FAILED)) {
+      return e;
+    } else if (autoCommit) {
+      refuse(scope, "a batch failed after rows that would have been kept outside a Keelwright transaction, which cannot keep part of one: "
+          + "turn auto-commit off for the batch, or avoid the error, as with ON CONFLICT").initCause(e);
+    }
+    Arrays.fill(counts, Statement.EXECUTE_FAILED);
+    var truthful = new BatchUpdateException(e.getMessage(), e.getSQLState(), e.getErrorCode(), counts, e.getCause());
+    truthful.setNextException(e.getNextException());
+    return truthful;
   }
 
   private void beginIfDue() throws SQLException {
@@ -210,7 +229,7 @@ final class JoinedConnection extends GuardedConnection {
   private void end(String sql) throws SQLException {
     checkNotAutoCommit();
     if (sql.equals("COMMIT")) {
-      hooks.check(scope);
+      scope.agent.hooks.check(scope);
     }
     if (turns.inTransaction() || sql.startsWith("ROLLBACK TO")) {
       turns.run(sql);

@@ -1,11 +1,14 @@
 package io.github.keelwright;
 
 import java.io.PrintWriter;
+import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 
 /** Gives a scope its transaction's connection, gives code that is outside one of the pool's, and refuses any other. */
@@ -16,18 +19,28 @@ final class JoiningDataSource implements DataSource {
 
   private final Agent agent;
   private final DataSource plain;
-  private final EarlyHooks hooks;
 
-  JoiningDataSource(Agent agent, DataSource plain, EarlyHooks hooks) {
+  JoiningDataSource(Agent agent, DataSource plain) {
     for (Class<?> type = plain.getClass(); type != null; type = type.getSuperclass()) {
       if (NOT_POOLS.contains(type.getName())) {
         throw new IllegalArgumentException("a " + type.getSimpleName() + " may depend on its caller's thread, and a transaction's connection is taken on another: "
             + "lend the pool itself, and put the " + plain.getClass().getName() + " around the result");
       }
     }
+    if (overridesGetConnection(plain)) {
+      throw new IllegalArgumentException(plain.getClass().getName() + " overrides its pool's getConnection, which may depend on its caller's thread, "
+          + "and a transaction's connection is taken on another: lend the pool itself, and choose a tenant with SET LOCAL");
+    }
     this.agent = agent;
     this.plain = plain;
-    this.hooks = hooks;
+  }
+
+  /** A pool's own classes share a package, so a second one that implements the method is the application's. */
+  private static boolean overridesGetConnection(DataSource pool) {
+    return Stream.<Class<?>>iterate(pool.getClass(), Objects::nonNull, Class::getSuperclass)
+        .flatMap(type -> Stream.of(type.getDeclaredMethods()))
+        .filter(method -> method.getName().equals("getConnection") && method.getParameterCount() == 0 && !Modifier.isAbstract(method.getModifiers()))
+        .map(method -> method.getDeclaringClass().getPackageName()).distinct().count() > 1;
   }
 
   @Override
@@ -38,7 +51,7 @@ final class JoiningDataSource implements DataSource {
     } else if (scope.agent != agent) {
       throw GuardedConnection.refuse(scope, "this data source is of another Keelwright than the current transaction");
     }
-    return new JoinedConnection(scope, new Turns(scope), hooks).wrapper;
+    return new JoinedConnection(scope, new Turns(scope)).wrapper;
   }
 
   @Override

@@ -89,16 +89,7 @@ public final class Keelwright implements AutoCloseable {
 
   /** Is {@link #run(TransactionFunction)} with options. */
   public Result run(Options options, TransactionFunction function) {
-    var submission = new Submission(agent, options.request("run"), Objects.requireNonNull(function, "function"));
-    if (!(Place.CURRENT.get() instanceof Outside caller)) {
-      return submission.result();
-    }
-    caller.runs.incrementAndGet();
-    try {
-      return submission.result();
-    } finally {
-      caller.runs.decrementAndGet();
-    }
+    return new Submission(agent, options.request("run"), Objects.requireNonNull(function, "function")).result();
   }
 
   /** Returns a transaction's outcome. It aborts one that nobody is driving. */
@@ -180,8 +171,10 @@ public final class Keelwright implements AutoCloseable {
     if (connections < 1) {
       throw new IllegalArgumentException("give the most connections that the pool may have, which cannot be " + connections);
     }
-    var joining = new JoiningDataSource(agent, Objects.requireNonNull(pool, "pool"), new EarlyHooks(Objects.requireNonNull(mayRunEarly, "mayRunEarly")));
+    var joining = new JoiningDataSource(agent, Objects.requireNonNull(pool, "pool"));
+    var hooks = new EarlyHooks(Objects.requireNonNull(mayRunEarly, "mayRunEarly"));
     agent.lend(pool, connections);
+    agent.hooks = hooks;
     return joining;
   }
 

@@ -64,7 +64,7 @@ public final class KeelwrightFilter extends HttpFilter {
 
   private static void serveOrdinary(ServletRequest request, ServletResponse response, FilterChain chain) throws IOException, ServletException {
     try {
-      Scope.outside(() -> chain.doFilter(request, response));
+      Outside.run(true, Scope.body(() -> chain.doFilter(request, response)));
     } catch (IOException | ServletException | RuntimeException e) {
       throw e;
     } catch (Exception undeclared) {

@@ -12,11 +12,14 @@ import java.sql.Statement;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.stream.StreamSupport;
 import javax.sql.DataSource;
 import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.AutoSave;
+import org.postgresql.util.PSQLException;
 
 /**
  * A connection of the application's pool, which the agent has borrowed for one transaction. It stays in
@@ -82,15 +85,25 @@ final class Loan {
   /** Runs one of the application's statements, whose turn has come. The statement is null if the driver makes its own. */
   <T> T run(JsonNode event, Statement statement, Scope.Body<T, SQLException> call) throws SQLException {
     ObjectNode ran = Link.message("ran");
-    T value = report(ran, () -> {
-      T result = call.call();
-      ran.put("notified", statement != null && notified(statement));
-      return result;
-    });
-    if (event.path("final").asBoolean() && ran.path("state").asText().equals("T")) {
-      link.answerWith(event);
+    try {
+      return report(ran, this::isOnlyTheDrivers, () -> {
+        try {
+          return call.call();
+        } finally {
+          ran.put("notified", statement != null && !statement.isClosed() && notified(statement));
+        }
+      });
+    } finally {
+      if (event.path("final").asBoolean() && !ran.has("error") && ran.path("state").asText().equals("T")) {
+        link.answerWith(event);
+      }
     }
-    return value;
+  }
+
+  /** The agent undoes a statement that has failed. One that the server has carried out has not, though the driver may then dislike its result. */
+  private boolean isOnlyTheDrivers(Throwable thrown) {
+    return "T".equals(state()) && thrown instanceof SQLException chain
+        && StreamSupport.stream(chain.spliterator(), false).noneMatch(t -> t instanceof PSQLException e && e.getServerErrorMessage() != null);
   }
 
   private static boolean notified(Statement statement) throws SQLException {
@@ -106,7 +119,7 @@ final class Loan {
   void startSql(String text) {
     exchange = Keelwright.WORKERS.submit(() -> {
       ObjectNode ran = Link.message("ran");
-      return report(ran, () -> {
+      return report(ran, thrown -> false, () -> {
         if (pooled == null) {
           take();
         }
@@ -147,11 +160,13 @@ final class Loan {
   }
 
   /** Uses the connection, and tells the agent how that went, whatever happens. */
-  private <T> T report(ObjectNode ran, Scope.Body<T, SQLException> call) throws SQLException {
+  private <T> T report(ObjectNode ran, Predicate<Throwable> stands, Scope.Body<T, SQLException> call) throws SQLException {
     try {
       return use(call);
     } catch (Throwable thrown) {
-      ran.putObject("error").put("cause", stateOf(thrown)).put("reason", KeelwrightException.shorten(String.valueOf(thrown.getMessage())));
+      if (!stands.test(thrown)) {
+        ran.putObject("error").put("cause", stateOf(thrown)).put("reason", KeelwrightException.shorten(String.valueOf(thrown.getMessage())));
+      }
       throw thrown;
     } finally {
       link.send(ran.put("loan", number).put("state", state()));

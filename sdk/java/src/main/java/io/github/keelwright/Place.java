@@ -29,6 +29,8 @@ sealed interface Place permits Scope, Arrival, Outside {
     } else if (place instanceof Arrival arrival) {
       throw arrival.fail(new IllegalStateException("nothing was done, since this request belongs to a Keelwright transaction and this code is not in its handler: "
           + "wrap the handler in Scope.join, and put what a filter does whatever the outcome in Scope.outside"));
+    } else if (place instanceof Outside outside) {
+      outside.checkNotInRun();
     }
     return place instanceof Scope scope ? scope : null;
   }

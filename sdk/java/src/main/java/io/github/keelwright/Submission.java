@@ -3,6 +3,8 @@ package io.github.keelwright;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.time.Duration;
 
 /** One of the client's requests, from its sending to its answer. It stays in the caller's thread. */
@@ -32,10 +34,7 @@ final class Submission {
 
   JsonNode reply() {
     if (tx == null) { // it begins a transaction
-      if (Place.CURRENT.get() instanceof Scope || Place.CURRENT.get() instanceof Arrival) {
-        throw new IllegalStateException(request.get("op").asText()
-            + " was called inside a Keelwright transaction, and would not be part of it: use a step or a joined call");
-      }
+      refuseNesting();
       request.put("announce", !request.has("key"));
     }
     JsonNode reply;
@@ -47,11 +46,24 @@ final class Submission {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw unanswered(Cause.ABANDONED, "the thread was interrupted");
+    } catch (InvalidException tooLarge) {
+      throw malformed(tooLarge);
     }
-    if (reply.has("error")) {
+    if (reply.at("/error/kind").asText().equals("protocol")) {
+      throw malformed(KeelwrightException.of(reply));
+    } else if (reply.has("error")) {
       throw withLastFailure(KeelwrightException.of(reply));
     }
     return reply;
+  }
+
+  private void refuseNesting() {
+    String why = request.get("op").asText() + " was called inside a Keelwright transaction, and would not be part of it: use a step or a joined call";
+    if (Place.CURRENT.get() instanceof Scope scope) {
+      throw scope.fail(new IllegalStateException(why));
+    } else if (Place.CURRENT.get() instanceof Arrival arrival) {
+      throw arrival.fail(new IllegalStateException(why));
+    }
   }
 
   private void onEvent(Link link, JsonNode event) {
@@ -60,14 +72,21 @@ final class Submission {
         tx = event.get("tx").asText();
         link.send(Link.message("proceed").put("tx", tx));
       }
-      case "try" -> {
-        var transaction = new Transaction(agent, link, event, TraceContext.of(request));
-        lastFailure = transaction.perform(end -> {
-          function.run(transaction);
-          transaction.addResults(end);
-        });
-      }
+      case "try" -> attempt(new Transaction(agent, link, event, TraceContext.of(request)));
       default -> {} // a later agent may have more
+    }
+  }
+
+  private void attempt(Transaction transaction) {
+    Set<Scope> callers = Place.CURRENT.get() instanceof Outside caller ? caller.tries : new HashSet<>();
+    callers.add(transaction);
+    try {
+      lastFailure = transaction.perform(end -> {
+        function.run(transaction);
+        transaction.addResults(end);
+      });
+    } finally {
+      callers.remove(transaction);
     }
   }
 
@@ -79,6 +98,12 @@ final class Submission {
       return withLastFailure(new UnknownOutcomeException("transaction " + tx + " may have committed, so look it up: " + why, tx, false));
     }
     return withLastFailure(new RefusedException("transaction refused, nothing happened: " + why, cause, null, Duration.ZERO));
+  }
+
+  /** Nobody has asked the key's service about a request that could not be read, so its error must not say that the key is free. */
+  private RuntimeException malformed(KeelwrightException invalid) {
+    boolean keyed = request.has("key") && !request.get("op").asText().equals("commit");
+    return keyed ? new IllegalArgumentException(invalid.getMessage() + ". An earlier try with the key may still have committed") : invalid;
   }
 
   private KeelwrightException withLastFailure(KeelwrightException e) {

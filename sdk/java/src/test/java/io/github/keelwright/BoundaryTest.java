@@ -13,6 +13,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +82,33 @@ class BoundaryTest {
       note("half");
       throw e;
     });
+  }
+
+  @Test
+  void aRequestsOwnWorkerIsRefusedInTheMiddleOfItsRunWhichThenAborts() throws Exception {
+    var committed = new CopyOnWriteArrayList<Boolean>();
+    route = (in, out) -> {
+      Executor requests = Scope.propagating(task -> new Thread(task).start());
+      var asked = new Semaphore(0);
+      var worker = CompletableFuture.runAsync(() -> {
+        asked.acquireUninterruptibly();
+        note("escaped");
+      }, requests);
+      Runnable byWorker = () -> {
+        asked.release();
+        worker.join();
+      };
+      Runnable byStage = () -> CompletableFuture.runAsync(() -> requests.execute(() -> note("escaped")), task -> new Thread(task).start()).join();
+      for (Runnable slip : List.of(byWorker, byStage, () -> billing.run(t -> {}), () -> Scope.outside(() -> note("meant")))) {
+        committed.add(Cluster.commits(billing, () -> {
+          note("joined");
+          CompletableFuture.runAsync(slip, Runnable::run); // which hides the exception
+        }));
+      }
+    };
+    assertEquals(200, Scope.outside(BoundaryTest::send));
+    assertEquals(List.of("joined", "meant"), Cluster.takeNotes("billing"));
+    assertEquals(List.of(false, false, false, true), committed);
   }
 
   @Test

@@ -79,6 +79,7 @@ class ClientTest {
     says(InvalidException.class, "only exec and run", () -> desk.commit(new Options().withKey("billing", "k"), op));
     says(InvalidException.class, "nobody", () -> desk.commit(new Op("nobody", "")));
     says(InvalidException.class, "6 MiB", () -> desk.commit(new Op("billing", new byte[6 << 20])));
+    says(IllegalArgumentException.class, "may still have committed", () -> desk.exec(new Options().withKey("billing", "k"), new Op("billing", new byte[6 << 20])));
     assertThrows(InvalidException.class, () -> desk.commit());
     says(AbortedException.class, "would not be part of it", () -> desk.run(t -> desk.commit(op)));
 

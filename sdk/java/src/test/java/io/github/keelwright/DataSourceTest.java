@@ -1,5 +1,6 @@
 package io.github.keelwright;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.sql.Array;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -97,6 +99,53 @@ class DataSourceTest {
     Scope.outside(deposit::call); // a control
     keelwright.run(new Options().withReadYourWrites(), transaction -> deposit.call());
     assertEquals(1002, balance());
+  }
+
+  /** Inserts a thousand accounts in a batch that the driver sends in several pieces, and returns the counts that it reports when a late one fails. */
+  private static int[] failLateInABatch(Connection connection) throws SQLException {
+    try (var insert = connection.prepareStatement("INSERT INTO accounts VALUES (2, 1 / ?)")) {
+      for (int i = 0; i < 1000; i++) {
+        insert.setInt(1, 900 - i);
+        insert.addBatch();
+      }
+      return assertThrows(BatchUpdateException.class, insert::executeBatch).getUpdateCounts();
+    }
+  }
+
+  @Test
+  void aTransactionDoesNotCommitWithoutTheRowsThatABatchWouldHaveKept() {
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    var e = assertThrows(AbortedException.class, () -> keelwright.run(transaction -> failLateInABatch(database.getConnection())));
+    assertTrue(e.reason().contains("a batch failed"), e.reason());
+  }
+
+  @Test
+  void aBatchThatFailsInADatabaseTransactionReportsWhatItDoesOutside() throws Exception {
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    Callable<int[]> attempt = () -> {
+      try (var connection = database.getConnection()) {
+        connection.setAutoCommit(false);
+        int[] counts = failLateInABatch(connection);
+        connection.rollback();
+        return counts;
+      }
+    };
+    int[] outside = Scope.outside(() -> { return attempt.call(); });
+    keelwright.run(transaction -> assertArrayEquals(outside, attempt.call()));
+  }
+
+  @Test
+  void aWriteStaysIfOnlyTheDriverFindsFaultWithIt() throws Exception {
+    DataSource database = keelwright.lend(Cluster.database("desk"));
+    Scope.Action<SQLException> deposit = () -> {
+      try (var connection = database.getConnection(); var statement = connection.createStatement()) {
+        assertThrows(SQLException.class, () -> statement.executeQuery("UPDATE accounts SET balance = balance + 1"));
+        assertThrows(SQLException.class, () -> statement.executeUpdate("UPDATE accounts SET balance = balance + 10 RETURNING id"));
+      }
+    };
+    Scope.outside(deposit); // a control
+    keelwright.run(new Options().withReadYourWrites(), transaction -> deposit.run());
+    assertEquals(1022, balance());
   }
 
   /** Runs a test outside any transaction, with an updatable statement from there. */

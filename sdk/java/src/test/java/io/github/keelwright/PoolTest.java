@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.sql.Connection;
 import java.util.HashSet;
 import java.util.List;
@@ -140,7 +141,13 @@ class PoolTest {
   @Test
   void aDataSourceThatMayDependOnItsCallerIsNotTakenForAPool() throws IOException {
     try (Keelwright other = Cluster.connect("desk")) {
-      for (DataSource choosing : List.of(new DelegatingDataSource(pool), new IsolationLevelDataSourceRouter())) {
+      var byTenant = new HikariDataSource() {
+        @Override
+        public Connection getConnection() throws SQLException {
+          return pool.getConnection(); // and a real one would set it up for the thread's tenant
+        }
+      };
+      for (DataSource choosing : List.of(new DelegatingDataSource(pool), new IsolationLevelDataSourceRouter(), byTenant)) {
         assertTrue(assertThrows(IllegalArgumentException.class, () -> other.lend(choosing)).getMessage().contains("the pool itself"));
       }
     }
