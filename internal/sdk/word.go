@@ -30,13 +30,21 @@ type offers struct {
 	considered bool // only in turns; see [Participant.answerBareGeneration]
 }
 
+// markOf returns the mark by which the store knows a word. A shard's word must not admit its backup as the whole service.
+func (p *Participant) markOf(word identity.Word) protocol.Epoch {
+	if p.sharding != nil {
+		return word.ShardsMark(p.profile.Cluster, p.host.Services)
+	}
+	return word.Mark(p.profile.Cluster, p.host.Services)
+}
+
 // takeWord returns the generation that the operator has given this store, or 0.
 func (p *Participant) takeWord(ctx context.Context) (uint64, error) {
 	word := identity.Word(p.cfg.Generation)
 	if word == 0 {
 		return 0, nil
 	}
-	if offered, err := p.hasMark(ctx, word.Mark(p.profile.Cluster, p.host.Services)); err != nil {
+	if offered, err := p.hasMark(ctx, p.markOf(word)); err != nil {
 		return 0, err
 	} else if !offered {
 		p.logger.Warn(fmt.Sprintf("%s=%d is ignored, since no refusal of this service on this store has named it. Unset it", generationVariable, word))
@@ -72,7 +80,7 @@ func (p *Participant) offerWord(generation uint64) string {
 			n = 1 + int(randomTag()%identity.MaxDrawn)
 		}
 		word = identity.NewWord(generation, uint32(n))
-		return p.raise(ctx, drawn(n), word.Mark(p.profile.Cluster, p.host.Services))
+		return p.raise(ctx, drawn(n), p.markOf(word))
 	})
 	if err != nil {
 		return fmt.Sprintf("the setting that its next refusal names. None could be saved in it now: %v", err)

@@ -11,7 +11,7 @@ import (
 )
 
 // A Digest sums up some slots' rows as the store itself sees them, and not as the application's functions copy them.
-// Each number is a sum of the rows' hashes, and so is 0 for none.
+// Each number is a sum of the rows' hashes. A table's is 0 for none.
 type Digest struct {
 	Slots  []uint64
 	Tables map[string]uint64

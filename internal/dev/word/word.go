@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 )
 
@@ -20,7 +21,7 @@ func In(refusal error) keelwright.Option {
 	return keelwright.WithStoreGeneration(n)
 }
 
-// For leaves in a store what a refusal would, and returns the setting for a generation. For 0 it does nothing. It panics on an error.
+// For leaves in a store what a refusal would, with shards or without, and returns the setting for a generation. For 0 it does nothing. It panics on an error.
 func For(profile string, store keelwright.Store, generation uint64) keelwright.Option {
 	if generation == 0 {
 		return keelwright.WithStoreGeneration(0)
@@ -28,8 +29,11 @@ func For(profile string, store keelwright.Store, generation uint64) keelwright.O
 	w, ctx := identity.NewWord(generation, 1), context.Background()
 	p, err := config.Load(profile)
 	if err == nil {
-		mark := w.Mark(p.Cluster, p.Identity.Services)
-		err = errors.Join(store.Forget(ctx, []keelwright.Epoch{{Series: uint64(mark.Series), Number: mark.Number}}), store.Sync(ctx))
+		var marks []keelwright.Epoch
+		for _, mark := range []protocol.Epoch{w.Mark(p.Cluster, p.Identity.Services), w.ShardsMark(p.Cluster, p.Identity.Services)} {
+			marks = append(marks, keelwright.Epoch{Series: uint64(mark.Series), Number: mark.Number})
+		}
+		err = errors.Join(store.Forget(ctx, marks), store.Sync(ctx))
 	}
 	if err != nil {
 		panic(err)

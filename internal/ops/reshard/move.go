@@ -69,9 +69,13 @@ func (m *Mover) drain(ctx context.Context, source int, head shard.Head) error {
 		if _, err := m.commit(ctx, source, shard.Drain, head, nil); !errors.Is(err, keelwright.ErrConflict) {
 			return err
 		} else if time.Since(began) > drainLimit {
-			return fmt.Errorf("%s has a transaction in %v that has not ended; see `keelwright pending`", m.name(source), head.Range)
+			return m.unended(source, head.Range)
 		}
 	}
+}
+
+func (m *Mover) unended(n int, slots shard.Range) error {
+	return fmt.Errorf("%s has a transaction in %v that has not ended; see `keelwright pending`", m.name(n), slots)
 }
 
 // copyPage returns the cursor for the next page, and this one's size.
@@ -106,7 +110,9 @@ func (m *Mover) carryOut(ctx context.Context, task shard.Task) error {
 	task.Discard = m.Discard
 	cursor, err := m.commit(ctx, task.Shard, task.Op, task.Head, nil)
 	for more := task.Op == shard.Disown; more && err == nil; more = len(cursor) > 0 {
-		cursor, err = m.commit(ctx, task.Shard, shard.Drop, task.Head, cursor)
+		if cursor, err = m.commit(ctx, task.Shard, shard.Drop, task.Head, cursor); errors.Is(err, keelwright.ErrConflict) {
+			return m.unended(task.Shard, task.Range)
+		}
 	}
 	return err
 }

@@ -50,3 +50,8 @@ func DrawnMark(cluster string, services []string, generation uint64, drawn uint3
 func GenerationMark(generation uint64) protocol.Epoch {
 	return NamedMark("the generation", uint32(min(generation, math.MaxInt32)))
 }
+
+// ShardsMark is [Word.Mark] for a process that serves its store as a shard.
+func (w Word) ShardsMark(cluster string, services []string) protocol.Epoch {
+	return w.Mark("a shard in "+cluster, services)
+}

@@ -41,6 +41,9 @@ func (t SlotTx) ReadNumber(ctx context.Context, query string) (int64, error) {
 	return strconv.ParseInt(string(rows[0].Value), 10, 64)
 }
 
+// noRows is the digest of an empty slot. It differs from those that a repair gives a leftover.
+const noRows = shard.Fenced + 1
+
 // Digest implements [shard.Tx].
 func (t SlotTx) Digest(ctx context.Context, slots shard.Range) (shard.Digest, error) {
 	digest, _, err := t.sumUp(ctx, slots)
@@ -52,7 +55,7 @@ func (t SlotTx) sumUp(ctx context.Context, slots shard.Range) (d shard.Digest, r
 	if err != nil {
 		return d, 0, err
 	}
-	d = shard.Digest{Slots: make([]uint64, slots.Len()), Tables: map[string]uint64{}}
+	d = shard.Digest{Slots: slices.Repeat([]uint64{noRows}, slots.Len()), Tables: map[string]uint64{}}
 	for _, table := range tables {
 		sums, err := t.Copier.Call(ctx, fmt.Sprintf(`SELECT '', CONCAT_WS(' ', %[1]s, COUNT(*), MOD(SUM(%s), %d)) FROM %s WHERE %[1]s BETWEEN %[5]d AND %d GROUP BY %[1]s LIMIT %[7]d`,
 			table.Slot, table.Hash, int64(1)<<60, table.From, slots.First, slots.Last, shard.Slots))
@@ -81,12 +84,18 @@ func (t SlotTx) passGuard(ctx context.Context, slots shard.Range) error {
 
 // DropRows implements [shard.Tx].
 func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64, _ []byte) (next []byte, _ error) {
+	// A repair gives slots up without a drain, so a restored part may still add a row to one.
+	if stale == nil || slices.Min(stale) < noRows {
+		if err := t.Copier.Drain(ctx, slots); err != nil {
+			return nil, err
+		}
+	}
 	digest, rows, err := t.sumUp(ctx, slots)
 	if err != nil {
 		return nil, err
 	}
 	for i, copied := range stale {
-		if has := digest.Slots[i]; has != 0 && has != copied {
+		if has := digest.Slots[i]; has != noRows && has != copied {
 			return nil, keelwright.Decline(shard.Uncopied, fmt.Sprint("some are in slot ", int(slots.First)+i))
 		}
 	}

@@ -144,6 +144,8 @@ type Copier interface {
 
 	// Call is [SlotTx.Query], but declines for an error that trying again would not mend.
 	Call(ctx context.Context, query string, args ...any) ([]shard.Row, error)
+	// Drain is [shard.Tx.Drain].
+	Drain(ctx context.Context, slots shard.Range) error
 	// Tables returns the tables that the application has declared to be sharded.
 	Tables(ctx context.Context) ([]Table, error)
 	// Deleted returns a count that rises with each row which the work deletes, in any table.

@@ -98,6 +98,13 @@ func (b *bank) add(opts ...keelwright.Option) {
 	b.cluster.Await(shard.Name(service, n))
 }
 
+// serveUntilReady returns nil if the store is admitted, and otherwise its refusal.
+func (b *bank) serveUntilReady(profile string, store keelwright.Store, opts ...keelwright.Option) error {
+	ctx, stop := context.WithCancel(b.ctx())
+	defer stop()
+	return keelwright.Serve(ctx, profile, store, append(opts, keelwright.WithTrace(keelwright.Trace{Ready: stop}))...)
+}
+
 // restart serves a shard from a new store of its branch's.
 func (b *bank) restart(n int, opts ...keelwright.Option) {
 	if check(b.served[n].Close()); n == 0 {

@@ -157,9 +157,7 @@ func TestAnEmbeddedShardDoesNotStartWithAnotherShardKey(t *testing.T) {
 	check(errors.Join(b.served[1].Close(), second.Close()))
 
 	changed := must(embedded.Open(second.dir, nil))
-	ctx, cancel := context.WithCancel(b.ctx())
-	defer cancel()
-	err := keelwright.Serve(ctx, b.cluster.ServiceProfile(shard.Name(service, 1)), changed, keelwright.WithTrace(keelwright.Trace{Ready: cancel}))
+	err := b.serveUntilReady(b.cluster.ServiceProfile(shard.Name(service, 1)), changed)
 	b.wantError(errors.Join(err, changed.Close()), "WithShardKey puts its key")
 	b.exchange(1, second.dir, 0)
 	b.audit(deposits...)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/word"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -199,10 +200,8 @@ func TestAFirstShardIsNoWholeServiceInAClusterThatHasNoRecordOfIt(t *testing.T) 
 	b.moveOnce()
 	first := b.branches[0].(embeddedBranch)
 	check(errors.Join(b.served[0].Close(), first.Close()))
-	ctx, cancel := context.WithCancel(b.ctx())
-	defer cancel()
 	profile := keelwrighttest.New(t).ServiceProfile(service)
-	b.wantError(keelwright.Serve(ctx, profile, openEmbedded(t, first.dir).open(), keelwright.WithTrace(keelwright.Trace{Ready: cancel})), "KEELWRIGHT_SHARDED")
+	b.wantError(b.serveUntilReady(profile, openEmbedded(t, first.dir).open()), "KEELWRIGHT_SHARDED")
 }
 
 func TestARepairKeepsTheFirstShardsBackupOfASlotThatWasEmptied(t *testing.T) {
@@ -215,4 +214,45 @@ func TestARepairKeepsTheFirstShardsBackupOfASlotThatWasEmptied(t *testing.T) {
 	check(b.mover().Repair(b.ctx(), 2))
 	b.exchange(0, early, 2)
 	b.wantError(b.mover().Repair(b.ctx(), 2), deposit)
+}
+
+func TestAShardsGenerationDoesNotMakeAWholeServiceOfItsBackup(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	early := b.exchange(0, b.branches[0].(embeddedBranch).dir, 0)
+	b.moveOnce()
+	check(b.served[0].Close())
+	restored := openEmbedded(t, early).open()
+	refusal := b.start(0, restored, keelwright.WithShards(1)).Wait()
+	b.wantError(refusal, "KEELWRIGHT_STORE_GENERATION=")
+	b.wantError(b.serveUntilReady(b.cluster.ServiceProfile(service), restored, word.In(refusal)), "KEELWRIGHT_SHARDED")
+	check(b.serveUntilReady(b.cluster.ServiceProfile(service), restored, word.In(refusal), keelwright.WithShards(1)))
+}
+
+func TestAnEmptyStoreDoesNotReplaceAFirstShardAsAWholeService(t *testing.T) {
+	knownbug.Fails(t, "ops-2008")
+	b := newBank(t, newEmbedded).split(2)
+	b.moveOnce()
+	check(b.served[0].Close())
+	empty := newEmbedded(t).open()
+	b.wantError(b.serveUntilReady(b.cluster.ServiceProfile(service), empty, word.In(b.start(0, empty).Wait())), "KEELWRIGHT_SHARDED")
+}
+
+// The open transaction stands for a restored part whose outcome has expired. Each shares its slot, and has a row that nobody can see yet.
+func TestLeftoverRowsAreNotCalledGoneWhileATransactionMayAddOne(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	b.moveOnce()
+	first, slots := b.branches[0].(sqlBranch), shard.Range{First: 1, Last: 1}
+	held := must(first.db.Begin())
+	must(held.Exec(first.insert(customerAt(1) + "/held")))
+	drop := func() error {
+		work := must(b.stores[0].(keelwright.WorkStore).Begin(b.ctx(), service, keelwright.WorkInfo{}))
+		defer work.Discard()
+		_, err := work.(shard.Work).Slots().DropRows(b.ctx(), slots, []uint64{0}, nil)
+		return err
+	}
+	if err := drop(); !errors.Is(err, keelwright.ErrConflict) {
+		t.Errorf("the deletion gave %v", err)
+	}
+	check(held.Commit())
+	b.wantError(drop(), "--discard")
 }
