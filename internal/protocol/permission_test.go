@@ -93,6 +93,9 @@ func TestAProcessThatRunsOutlastsAGroupUntilItsStoreFailsOver(t *testing.T) {
 		c.runAmong(100*time.Millisecond, c.acceptors[:3])
 		p.Synced(c.now)
 		voted := c.isAYesInFlight()
+		if n.hasEveryKey() {
+			t.Error("its store has been out of reach, and a key is free without the other group's word")
+		}
 		if began, _ := c.offer(c.acceptors[0], n, partIn(0, 2)); began == failsOver || voted == failsOver {
 			t.Errorf("whether it has failed over is %t, whether it votes is %t, and whether work begins is %t", failsOver, voted, began)
 		}
