@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -256,9 +257,10 @@ func TestAKeyCommitsOnceAfterAChangeOfStores(t *testing.T) {
 			before.ok(old.Close(), open[1](after).Close())
 			var schema string
 			before.ok(before.QueryRow(`SELECT current_schema()`).Scan(&schema))
-			for _, table := range []string{"keelwright_floor", "keelwright_claim", "keelwright_clock"} {
-				after.Do(fmt.Sprintf(`INSERT INTO %[1]s SELECT * FROM %[2]s.%[1]s`, table, schema))
-			}
+			page, err := os.ReadFile("../../../docs/guides/reservations.md")
+			after.ok(err)
+			recipe := regexp.MustCompile("(?s)### Changing stores.*?```sql\n(.*?)```").FindSubmatch(page)[1]
+			after.Do(strings.ReplaceAll(string(recipe), "old_schema", schema))
 
 			s := open[1](after)
 			defer s.Close()
