@@ -8,6 +8,8 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
@@ -63,4 +65,28 @@ func TestARetryIsAnsweredAfterTheAcceptorsHaveForgottenTheOutcome(t *testing.T) 
 	if fetched, err := client.Await(ctx, first.ID, "yard"); err != nil || string(fetched.Values["yard"]) != "1" {
 		t.Errorf("Await = %+v, %v, want %+v", fetched, err, first)
 	}
+}
+
+func TestALateRetryIsAnsweredThoughAStoreKeepsNoResults(t *testing.T) {
+	t.Parallel()
+	story := func(t *testing.T, late bool) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		yard, vessel := must(embedded.Open(t.TempDir(), counter)), must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+		t.Cleanup(func() { _, _ = yard.Close(), vessel.Close() })
+		cluster, old := keelwrighttest.New(t), new(atomic.Bool)
+		cluster.Serve(yard, "yard")
+		cluster.Serve(struct{ keelwright.Store }{&aging{vessel, old}}, "vessel")
+		for range 2 {
+			if _, err := cluster.Client().Exec(ctx, []keelwright.Op{{Service: "vessel"}}, keelwright.Key("yard", "order-1"), keelwright.ReadYourWrites()); err != nil {
+				t.Fatal(err)
+			}
+			old.Store(late)
+		}
+	}
+	t.Run("control", func(t *testing.T) { story(t, false) })
+	t.Run("after the retention", func(t *testing.T) {
+		knownbug.Fails(t, "open-14")
+		story(t, true)
+	})
 }

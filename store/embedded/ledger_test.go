@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // A consumer that uses the ledger as an outbox trims each entry once it has sent it.
@@ -62,4 +63,23 @@ func TestAGenerationKeepsItsIndexesThroughACrash(t *testing.T) {
 			t.Errorf("the indexes are %v, and a position between them gives %v", indexes, err)
 		}
 	}
+}
+
+// The consumer has read three entries, and the store has been restored to one. Its program makes updates before it serves.
+func TestAConsumerSkipsNoUpdateFromBeforeTheLossWasAccepted(t *testing.T) {
+	story := func(t *testing.T, updates int) {
+		db := open(t, vfs.NewCrashableMem(), nil)
+		for range 1 + updates {
+			check(t, db.Update(t.Context(), "yard", func(tx *Tx) error { tx.Record([]byte("booked")); return nil }))
+		}
+		check(t, db.Forget(t.Context(), []keelwright.Epoch{{Series: generationSeries, Number: 1}}))
+		if err := db.TrimLedger(4); !errors.Is(err, ErrLedgerLost) {
+			t.Errorf("TrimLedger = %v", err)
+		}
+	}
+	t.Run("control", func(t *testing.T) { story(t, 0) })
+	t.Run("as many as were lost", func(t *testing.T) {
+		knownbug.Fails(t, "part-1102")
+		story(t, 2)
+	})
 }

@@ -1,0 +1,111 @@
+package protocol_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/participant"
+)
+
+// withAndWithout plays a story of an open bug, and its control.
+func withAndWithout(t *testing.T, id string, story func(t *testing.T, trigger bool)) {
+	t.Parallel()
+	t.Run("control", func(t *testing.T) { story(t, false) })
+	t.Run("the bug", func(t *testing.T) {
+		knownbug.Fails(t, id)
+		story(t, true)
+	})
+}
+
+func TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows(t *testing.T) {
+	withAndWithout(t, "open-13", func(t *testing.T, away bool) {
+		c, data := afterADeath(1)
+		c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
+		c.isolate(c.acceptors[0])
+		c.accept(nthPart(1), c.acceptors[0])
+		n, inReach := c.serveVolume(data, 0), c.acceptors[:2]
+		if away {
+			inReach = c.acceptors[1:]
+		}
+		c.settle(c.stores, inReach)
+		if began, _ := c.offer(c.acceptors[1], n, nthPart(2)); began {
+			t.Error("the store lacks a part that may commit, and begins work")
+		}
+	})
+}
+
+func TestAServiceThatRestartsWorksWhileOneGroupIsAway(t *testing.T) {
+	withAndWithout(t, "record-1007", func(t *testing.T, away bool) {
+		c, data := afterADeath(2)
+		n, inReach := c.serveVolume(data, 0), c.acceptors
+		if away {
+			inReach = c.acceptors[:3]
+		}
+		if c.runAmong(5*time.Second, inReach); !n.hasEveryKey() {
+			t.Error("the store lacks nothing, and takes no key")
+		}
+	})
+}
+
+func TestABackupThatGotNoWorkCostsItsOriginalNothing(t *testing.T) {
+	withAndWithout(t, "part-1101", func(t *testing.T, undecided bool) {
+		c, data := afterADeath(1)
+		backup, part := maps.Clone(data), nthPart(1)
+		data[seriesOf(part)] = 1
+		c.accept(part, c.acceptors...)
+		c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
+		n := c.serveVolume(backup, 0)
+		if c.heal(); undecided {
+			c.pass(5 * time.Second)
+		}
+		c.remove(n)
+		original := c.serveVolume(data, 0)
+		if c.pass(5 * time.Second); !original.hasEveryKey() {
+			t.Error("the original needs an operator")
+		}
+	})
+}
+
+func TestANewcomerLeavesAVerySlowStoresReplicaAtWork(t *testing.T) {
+	withAndWithout(t, "part-28", func(t *testing.T, slow bool) {
+		c, data := afterADeath(1)
+		working := c.serveVolume(data, 0)
+		c.pass(2 * time.Second)
+		verdictAt := c.now + time.Second // when the replica's write ends. The newcomer's own was quick
+		if slow {
+			verdictAt += 2 * time.Second
+		}
+		c.storeTime = verdictAt - c.now
+		c.prepare(working)
+		c.heal()
+		c.storeTime = 0
+		c.serveVolume(data, 0)
+		if c.pass(5 * time.Second); len(data) != 3 {
+			t.Errorf("three processes have written %d marks, so one has been put aside and has asked again", len(data))
+		}
+	})
+}
+
+// Each costs a SQL store several round trips, within the review that finds a dead replica's parts.
+func TestAStoreIsGivenOnlyTheFloorsThatHaveRisen(t *testing.T) {
+	withAndWithout(t, "record-2003", func(t *testing.T, repeated bool) {
+		c, data := afterADeath(1)
+		n, floor := c.serveVolume(data, 0), protocol.Epoch{Series: 1, Number: 9}
+		c.heal()
+		for round := range 2 {
+			n.marker.floors = nil
+			for i := 0; (round == 0 || repeated) && i < len(c.acceptors); i++ {
+				c.hand(c.acceptors[i], n, protocol.Floors{Below: []protocol.Epoch{floor}})
+			}
+			c.now += 10 * time.Second
+			n.Machine.(*participant.Participant).Reviewed(c.now, nil, true)
+			if c.pass(time.Second); slices.Contains(n.marker.floors, floor) != (round == 0) {
+				t.Errorf("in round %d the store is given %v", round, n.marker.floors)
+			}
+		}
+	})
+}
