@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
@@ -72,6 +73,8 @@ func (a *arguments) decide(m *mirror, p *program, batch []*op, moveHorizon bool)
 	}
 }
 
+var answerNotOurs = &answer{Is: isFailed, Why: "the part is another service's, whose statements and settings may differ from this one's: it stays held until that service runs"}
+
 // decidePart returns the effects that the server will need for an op, and whether the op adds its part to the fence.
 func (a *arguments) decidePart(m *mirror, p *program, o *op) (uses []string, ends bool) {
 	state, held := m.look(o.part)
@@ -81,6 +84,10 @@ func (a *arguments) decidePart(m *mirror, p *program, o *op) (uses []string, end
 		return o.reservation.names, false
 
 	case state == answerHeld && (o.kind == commitOp || o.kind == abortOp):
+		if steps.IsNeighbour(o.ctx, o.part.Service) {
+			state = answerNotOurs
+			break
+		}
 		if err := held.check(p); err != nil {
 			state = &answer{Is: isFailed, Why: err.Error()}
 			break

@@ -37,6 +37,8 @@ type effect struct {
 	Contested bool      // its table has rows that are inserted only on a commit, and so needs those locks
 	Doubtful  bool      // but they may not cover every collision
 
+	LockedAgainst string // the names of the effects that contest its table, run together
+
 	Earlier []*effect // the takes, claims and custom effects that are reserved before it
 	Later   []*effect // those that change something after it, if it changes something itself
 	Rivals  []*effect // the others that claim in its table, or take from its column

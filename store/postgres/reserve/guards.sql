@@ -126,6 +126,7 @@ END;
 {{/*
 The application writes its row and then tries the key's lock. A batch takes the lock and then tries its row. Each try is an insert
 into a unique index, which waits for a transaction in progress and ignores snapshots. So one of the two meets the other, at any isolation level.
+A batch is held to this too, except where it says that it has taken the locks itself. One of 9d016a19 says nothing, and passes.
 */}}
 IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}') THEN
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${{.Name}}$
@@ -147,8 +148,13 @@ EXCEPTION
 WHEN SQLSTATE 'KW002' OR syntax_error_or_access_rule_violation THEN -- a guard that is out of date, or has lost its privilege, must not stop the application
 	RETURN NULL;
 WHEN unique_violation THEN
+	IF current_setting('keelwright.locked', true) <> '' THEN
+		IF NOT EXISTS (SELECT FROM {{.Schema}}.keelwright_locks uses WHERE key = ANY (keys) AND {{template "is another part"}})
+			OR current_setting('keelwright.step') = 'beside' THEN
+			RETURN NULL;
+		END IF;
 	-- The batches of earlier releases do not say that they are batches, but they have the store's lock.
-	IF EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND objsubid = 2 AND objid = 0
+	ELSIF EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND objsubid = 2 AND objid = 0
 		AND classid = to_regclass({{literal .Schema}} || '.keelwright_held')) THEN
 		RETURN NULL;
 	END IF;
@@ -156,7 +162,8 @@ WHEN unique_violation THEN
 END ${{.Name}}$;
 
 CREATE TRIGGER {{.Name}} AFTER INSERT OR UPDATE ON {{.Effect.Table}} FOR EACH ROW
-WHEN (current_setting('keelwright.batch_of', true) IS DISTINCT FROM {{literal .Schema}}) EXECUTE FUNCTION {{.Schema}}.{{.Name}}();
+WHEN (current_setting('keelwright.batch_of', true) IS DISTINCT FROM {{literal .Schema}}
+	OR strpos(nullif(current_setting('keelwright.locked', true), ''), {{literal .Effect.Name}}) = 0) EXECUTE FUNCTION {{.Schema}}.{{.Name}}();
 END IF;
 
 DECLARE

@@ -58,7 +58,7 @@ func (e *effect) relateTo(adder *effect) {
 	}
 	if sameTable && (e.Kind == "insert" || adder.Kind == "insert") {
 		// Two rows that give different columns of a key have different locks, and may still be equal in it.
-		e.Contested = true
+		e.Contested, e.LockedAgainst = true, e.LockedAgainst+adder.Name
 		e.Doubtful = e.Doubtful || e.Kind == "claim" && e.table.rewrites || !slices.EqualFunc(e.Locks, adder.Locks, sameColumns)
 	}
 	if adder.Kind == "claim" || e.Kind == "insert" {

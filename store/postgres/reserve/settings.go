@@ -26,7 +26,8 @@ func (templateData) StoresSetting() string { return `:funcid 2078 ` }
 func anyExpressionSets(ctx context.Context, conn *pgx.Conn) (sets bool, err error) {
 	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM (SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
 		UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy UNION ALL SELECT adbin::text FROM pg_attrdef
-		UNION ALL SELECT conbin::text FROM pg_constraint UNION ALL SELECT tgqual::text FROM pg_trigger) AS code (tree) WHERE tree ~ $1)`,
+		UNION ALL SELECT conbin::text FROM pg_constraint WHERE NOT starts_with(conname, 'keelwright_')
+		UNION ALL SELECT tgqual::text FROM pg_trigger) AS code (tree) WHERE tree ~ $1)`,
 		templateData{}.StoresSetting()).Scan(&sets)
 	return sets, err
 }

@@ -6,7 +6,7 @@ shows that one has been made. So if the application has any code that may make o
 RESET ALL follows each. That needs no names. It also undoes what the batch and the session had set, which is therefore noted, and put back.
 */}}
 {{define "routines for settings"}}
-CREATE FUNCTION {{.Schema}}.keelwright_may_set_{{.Hash}}(names text[]) RETURNS boolean LANGUAGE plpgsql
+CREATE FUNCTION {{.Schema}}.keelwright_may_set_{{.Hash}}(names text[], expression_sets boolean) RETURNS boolean LANGUAGE plpgsql
 SET search_path = {{.SearchPath}} SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off SET lock_timeout = 1 AS {{.Quote}}
 BEGIN
 	{{- range .Effects}}{{if .Custom}}
@@ -14,11 +14,9 @@ BEGIN
 		RETURN true;
 	END IF;
 	{{- end}}{{end}}
-	{{- if not .ExpressionSets}}
-	IF NOT EXISTS (SELECT {{template "routines that set" .}}) THEN
+	IF NOT expression_sets AND NOT EXISTS (SELECT {{template "routines that set" .}}) THEN
 		RETURN false;
 	END IF;
-	{{- end}}
 	{{- range .Effects}}{{statements "runs code" .}}{{end}}
 	RETURN false;
 END {{.Quote}};
@@ -26,7 +24,7 @@ END {{.Quote}};
 {{/* A pooler or a login trigger may have made settings for the session. The role comes after its user, which resets it. */}}
 CREATE FUNCTION {{.Schema}}.keelwright_settings_{{.Hash}}() RETURNS text[] LANGUAGE plpgsql AS {{.Quote}}
 BEGIN
-	RETURN ARRAY(SELECT ARRAY[name, current_setting(name)] FROM unnest('{session_authorization, role, keelwright.batch_of}'::text[] || ARRAY(
+	RETURN ARRAY(SELECT ARRAY[name, current_setting(name)] FROM unnest('{session_authorization, role, keelwright.batch_of, keelwright.locked}'::text[] || ARRAY(
 		SELECT s.name FROM pg_show_all_settings() s WHERE s.source = 'session' AND s.name !~ '^transaction_(isolation|read_only|deferrable)'
 			AND (s.context = 'user' OR current_setting('is_superuser')::bool)
 		UNION SELECT (regexp_matches(p.prosrc, {{literal .NamesSetting}}, 'gi'))[1] {{template "routines that set" .}})) AS name
