@@ -57,6 +57,10 @@ func (l *loan) join(t *testing.T, store *postgres.Store, statements ...string) (
 		return nil, err
 	}
 	t.Cleanup(work.Discard)
+	return work, l.runAsGuest(t, work, statements...)
+}
+
+func (l *loan) runAsGuest(t *testing.T, work keelwright.Work, statements ...string) error {
 	guest, err := postgres.NewGuest(t.Context(), nil, work)
 	for i := 0; i < len(statements) && err == nil; i++ {
 		_, err = guest.Do(statements[i], nil, l.Status, func(ctx context.Context, _ bool) error {
@@ -64,7 +68,7 @@ func (l *loan) join(t *testing.T, store *postgres.Store, statements ...string) (
 			return err
 		})
 	}
-	return work, err
+	return err
 }
 
 // The grants are those of docs/guides/postgresql.md, and neither role is a superuser.

@@ -21,13 +21,18 @@ type session struct {
 // has set, since such a role may neither see nor end the user's own sessions. The argument comes to NULL.
 const sessions = `pg_stat_get_activity(NULLIF(length(set_config('role', 'none', true)), 4))`
 
+// startInMicros is backend_start, for a connection with the application's settings, in whose DateStyle the driver may read no time.
+const startInMicros = `(extract(epoch FROM backend_start) * 1000000)::bigint`
+
 // sessionKey is a key in a connection's custom data.
 const sessionKey = "keelwright: session"
 
 // noteSession is for a new connection, since a handler may hang in the first round trip of its transaction.
 func noteSession(ctx context.Context, conn *pgx.Conn) error {
 	var s session
-	err := conn.QueryRow(ctx, `SELECT pid, backend_start FROM `+sessions+` WHERE pid = pg_backend_pid()`).Scan(&s.pid, &s.started)
+	var started int64
+	err := conn.QueryRow(ctx, `SELECT pid, `+startInMicros+` FROM `+sessions+` WHERE pid = pg_backend_pid()`).Scan(&s.pid, &started)
+	s.started = time.UnixMicro(started)
 	conn.PgConn().CustomData()[sessionKey] = s
 	return err
 }

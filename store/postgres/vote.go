@@ -22,6 +22,7 @@ const (
 	foundAttempt   = "attempt"
 	foundForgotten = "forgotten"
 	foundEnded     = "ended"
+	foundRole      = "role"
 
 	refusalPrefix = "keelwright refuses to vote: "
 )
@@ -32,6 +33,8 @@ var refusals = map[string]error{
 	foundAttempt:     fmt.Errorf("%w: another session is preparing this part, holds it, or is vetoing it", keelwright.ErrConflict),
 	foundForgotten:   keelwright.ErrForgotten,
 	foundEnded:       ErrEnded,
+	foundRole: errors.New("postgres: nothing was kept, because the transaction ends under a role that the store's user cannot take, " +
+		"and so could not commit: grant that role to the store's user"),
 }
 
 // refuseIf returns an expression that fails if a condition holds. Plain SQL can raise no error of its own, but a cast that fails quotes its text.
@@ -68,7 +71,15 @@ func (s *Store) openingSQL() *workSQL {
 	return &s.workSQL
 }
 
-func newWorkSQL(schema, fence, unvetoed string) workSQL {
+// cannotFinish is a condition that holds if the store could not take the current role, to which a prepared transaction belongs.
+// An application's pool may have roles that its agent lacks.
+func (s *Store) cannotFinish() string {
+	return `NOT pg_catalog.pg_has_role(` + quote(s.login) + `, current_user,
+		CASE WHEN pg_catalog.current_setting('server_version_num')::pg_catalog.int4 < 160000 THEN 'MEMBER' ELSE 'SET' END)`
+}
+
+func (s *Store) newWorkSQL(unvetoed string) workSQL {
+	schema, fence := s.schema, s.fence()
 	const saved = `(pg_catalog.current_setting('` + savedAccess + `')::pg_catalog.text[])`
 	sql := workSQL{
 		// This takes the placeholder and the name of the work's lock.
@@ -78,7 +89,7 @@ func newWorkSQL(schema, fence, unvetoed string) workSQL {
 
 		// This takes the access with which the work began, and the part's key. It does not wait for the part's lock, since
 		// whoever has that will prepare the part or veto it, and nothing could cancel the wait.
-		check: `SELECT pg_catalog.num_nulls(` + refuseIf(isReadOnly, foundReadOnly) + `,
+		check: `SELECT pg_catalog.num_nulls(` + refuseIf(isReadOnly, foundReadOnly) + `, ` + refuseIf(s.cannotFinish(), foundRole) + `,
 			CASE WHEN (` + readAccess + `) OPERATOR(pg_catalog.<>) ($1::pg_catalog.text, $2::pg_catalog.text, $3::pg_catalog.text) THEN pg_catalog.num_nulls(
 				pg_catalog.set_config('` + savedAccess + `', ARRAY[` + readAccess + `]::pg_catalog.text, true), ` +
 			setGivenAccess + `) END, ` +

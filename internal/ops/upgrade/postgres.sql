@@ -26,4 +26,5 @@ CREATE TABLE IF NOT EXISTS keelwright_claim (k bytea PRIMARY KEY, value bytea NO
 CREATE INDEX IF NOT EXISTS keelwright_claim_stamp ON keelwright_claim (stamp);
 CREATE TABLE IF NOT EXISTS keelwright_clock (micros) AS SELECT 0::bigint;
 
+ALTER TABLE keelwright_format REPLICA IDENTITY FULL; -- or a publication would forbid this
 UPDATE keelwright_format SET version = 4;

@@ -11,4 +11,5 @@ DO $$ DECLARE routine regprocedure; BEGIN
 	END LOOP;
 END $$;
 
+ALTER TABLE keelwright_format REPLICA IDENTITY FULL; -- or a publication would forbid this
 UPDATE keelwright_format SET version = 105;

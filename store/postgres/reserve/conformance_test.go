@@ -77,6 +77,12 @@ func conform(t *testing.T, dialect *sqltest.Dialect) {
 
 func TestConformance(t *testing.T) { conform(t, dialect.Apart(t)) }
 
+func TestConformanceUnderAwkwardSettings(t *testing.T) { dialect.RunOnAwkwardPostgres(t) }
+
+func TestAnEarlierStoreIsPrunedBesideAPublication(t *testing.T) {
+	dialect.Apart(t).AnEarlierStoreIsPrunedBesideAPublication(t, "keelwright_clock", "keelwright_format", "keelwright_reserved")
+}
+
 // This is also the suite's run for custom statements.
 func TestConformanceThroughPgBouncer(t *testing.T) {
 	pooled, poolers := dialect.Apart(t), map[string]*localdb.Pooler{}

@@ -43,3 +43,7 @@ CREATE INDEX ON keelwright_locks (part);
 CREATE TABLE keelwright_claim (k bytea PRIMARY KEY, value bytea NOT NULL, stamp bigint) WITH (vacuum_truncate = false);
 CREATE INDEX ON keelwright_claim (stamp);
 CREATE TABLE keelwright_clock (micros) AS SELECT 0::bigint;
+
+-- A publication would forbid updates and deletes in a table with no key.
+ALTER TABLE keelwright_reserved REPLICA IDENTITY FULL;
+ALTER TABLE keelwright_clock REPLICA IDENTITY FULL;
