@@ -180,8 +180,7 @@ func (l *loan) book(t *testing.T, store *postgres.Store, statements ...string) e
 const insertAny = `INSERT INTO counts VALUES (random()::text, 1)`
 
 func TestALoanBeginsQuicklyOnlyOnASessionThatStillHasItsPlans(t *testing.T) {
-	t.Parallel()
-	db := dialect.Database(t)
+	db := dialect.Apart(t).Database(t) // another test's trigger on a table of the same name would make the store count locks
 	store, l := open(t, db.DSN, postgres.NoHandler), lend(t, db.DSN)
 	for i, between := range []string{``, ``, `SELECT 1`, `DISCARD ALL`, ``, `SELECT 1`} { // a second loan leaves the plans
 		_, err := l.Run(t.Context(), between)
