@@ -4,7 +4,9 @@ package kafkapub
 import (
 	"context"
 	"errors"
+	"sync"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/singleflight"
 
@@ -23,6 +25,7 @@ func New(client *kgo.Client, durability Durability) outbox.Publisher {
 	// Once the client has sent a record, it waits for the answer whatever the context says. The relay's next
 	// try joins that wait, so a silent broker does not fill the client with copies.
 	var sending singleflight.Group
+	var alone sync.Mutex
 	return func(ctx context.Context, e outbox.Event) error {
 		if e.ID == "" { // two such events would be taken for one
 			return errors.New("nothing was sent, since the event has no ID: add it to an outbox, and let the relay publish it")
@@ -30,12 +33,18 @@ func New(client *kgo.Client, durability Durability) outbox.Publisher {
 		if err := durable.Require(ctx, e.Topic); err != nil {
 			return err
 		}
-		record := &kgo.Record{Topic: e.Topic, Value: e.Payload, Headers: []kgo.RecordHeader{{Key: IDHeader, Value: []byte(e.ID)}}}
+		record := kgo.Record{Topic: e.Topic, Value: e.Payload, Headers: []kgo.RecordHeader{{Key: IDHeader, Value: []byte(e.ID)}}}
 		if e.Key != "" { // an empty key would send every such event to one partition
 			record.Key = []byte(e.Key)
 		}
 		return approval.Await(ctx, &sending, e.ID, func() error {
-			stored, err := client.ProduceSync(ctx, record).First()
+			stored, err := client.ProduceSync(ctx, new(record)).First()
+			// The broker refuses a whole batch for its size, or for one record, and the client does not split it.
+			if errors.Is(err, kerr.MessageTooLarge) || errors.Is(err, kerr.RecordListTooLarge) || errors.Is(err, kerr.InvalidRecord) {
+				alone.Lock()
+				defer alone.Unlock()
+				stored, err = client.ProduceSync(ctx, new(record)).First()
+			}
 			if err == nil && stored.Offset < 0 { // the client takes DUPLICATE_SEQUENCE_NUMBER for a success
 				return errors.New("the broker's answer names no stored record, so the event must be sent again")
 			}

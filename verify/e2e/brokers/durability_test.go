@@ -3,6 +3,7 @@ package brokers_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright/outbox"
 	"github.com/keelwright/keelwright/outbox/brokers/kafkapub"
@@ -36,10 +38,10 @@ type settings = map[string]string
 var flushed = settings{"flush.messages": "1"}
 
 // startKafka reports Apache Kafka's defaults for its topic, but for the given changes. kfake itself knows only one of the three.
-func startKafka(t *testing.T, brokers int, changes settings) *kfake.Cluster {
+func startKafka(t *testing.T, brokers int, changes settings, opts ...kfake.Opt) *kfake.Cluster {
 	reported := settings{"flush.messages": "9223372036854775807", "min.insync.replicas": "1", "unclean.leader.election.enable": "false"}
 	maps.Copy(reported, changes)
-	cluster := must(kfake.NewCluster(kfake.NumBrokers(brokers), kfake.SeedTopics(3, topic)))
+	cluster := must(kfake.NewCluster(append(opts, kfake.NumBrokers(brokers), kfake.SeedTopics(3, topic))...))
 	t.Cleanup(cluster.Close)
 	cluster.ControlKey(kmsg.DescribeConfigs.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
 		cluster.KeepControl()
@@ -231,5 +233,27 @@ func TestASilentKafkaBrokerHoldsAPublisherOnlyUntilItsDeadline(t *testing.T) {
 	close(answer)
 	if err := publish(t.Context(), event); err != nil {
 		t.Errorf("the broker answers again, and the publisher returned %v", err)
+	}
+}
+
+// The limit is on a batch, and the client puts whatever is sent at once in one.
+func TestSmallEventsArePublishedThoughTogetherTheyAreTooLarge(t *testing.T) {
+	t.Parallel()
+	const events = 60
+	cluster := startKafka(t, 1, flushed, kfake.BrokerConfigs(map[string]string{"message.max.bytes": "20000"}))
+	client := must(kgo.NewClient(kgo.SeedBrokers(cluster.ListenAddrs()...), kgo.ProducerBatchCompression(kgo.NoCompression())))
+	defer client.Close()
+	publish := kafkapub.New(client, kafkapub.Flushed)
+	var sending errgroup.Group
+	for i := range events {
+		sending.Go(func() error {
+			return publish(t.Context(), outbox.Event{ID: fmt.Sprint(i), Topic: topic, Payload: make([]byte, 8<<10)})
+		})
+	}
+	if err := sending.Wait(); err != nil || storedIn(cluster) != events {
+		t.Errorf("the broker has %d of %d events, and a publisher returned %v", storedIn(cluster), events, err)
+	}
+	if err := publish(t.Context(), outbox.Event{ID: "large", Topic: topic, Payload: make([]byte, 32<<10)}); !errors.Is(err, kerr.MessageTooLarge) {
+		t.Errorf("for an event that is too large by itself, the publisher returned %v", err)
 	}
 }

@@ -35,6 +35,8 @@ func TestOutbox(t *testing.T) {
 				"order":             orderSurvivesFailuresAndATakeOver,
 				"undecided":         anUndecidedEventHoldsBackOnlyItsKey,
 				"bulk":              aTransactionMayAddManyEvents,
+				"stuck":             stuckEventsHoldUpNoOtherKey,
+				"refused":           aRefusedEventIsTriedAboutOnceASecond,
 				"bad_events":        badEventsAreRefused,
 				"frozen": func(t *testing.T, db *sql.DB, box *outbox.Outbox) {
 					aRelayThatFreezesAsItDeletesHoldsUpNoOther(t, db, box, server.DSN("frozen_test"))
@@ -53,6 +55,46 @@ func TestOutbox(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only the relay's pool has these settings, so that the tests' own statements mean what they did.
+func TestTheRelayWorksWhateverItsPoolsSettings(t *testing.T) {
+	t.Parallel()
+	const awkwardMySQL = "&autocommit=0&sql_safe_updates=1&sql_select_limit=1&max_join_size=1&completion_type=1"
+	for kind, settings := range map[localdb.Kind]string{
+		localdb.Postgres: "&bytea_output=escape&default_query_exec_mode=exec&default_transaction_isolation=serializable&DateStyle=German",
+		localdb.MariaDB:  awkwardMySQL,
+		localdb.MySQL:    awkwardMySQL,
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			notrun.SkipIf(t, localdb.Installed(kind))
+			t.Parallel()
+			server, err := localdb.New(kind)
+			check(t, err)
+			defer server.Close()
+			check(t, server.Create("billing"))
+			db, err := server.Open("billing")
+			check(t, err)
+			defer db.Close()
+			awkward := reopen(t, db, server.DSN("billing")+settings)
+			defer awkward.Close()
+			awkward.SetMaxOpenConns(1)
+			box, err := outbox.Open(t.Context(), awkward)
+			check(t, err)
+			aTransactionMayAddManyEvents(t, db, box)
+			var limit string
+			if awkward.QueryRow(`SELECT @@sql_select_limit`).Scan(&limit) == nil && limit != "1" {
+				t.Errorf("the relay has left the pool's limit at %s", limit)
+			}
+		})
+	}
+}
+
+// reopen returns another pool with the same driver.
+func reopen(t *testing.T, db *sql.DB, dsn string) *sql.DB {
+	connector, err := db.Driver().(driver.DriverContext).OpenConnector(dsn)
+	check(t, err)
+	return sql.OpenDB(connector)
 }
 
 // The undecided event has the lowest number, so it must neither hold the others up nor be skipped.

@@ -1,0 +1,148 @@
+package outbox
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"strings"
+)
+
+// A session is a connection of the application's pool, for as long as the outbox has borrowed it.
+type session struct {
+	*Outbox
+	conn *sql.Conn
+}
+
+// borrow puts aside the settings that would change what the outbox's statements do. After an error it closes the
+// connection, which may lack its own settings, or lead to what has become a standby.
+func (o *Outbox) borrow(ctx context.Context, use func(session) error) (err error) {
+	opening, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	conn, err := o.db.Conn(opening)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			_ = conn.Raw(func(any) error { return driver.ErrBadConn })
+		}
+		_ = conn.Close() // fails only if that has closed it
+	}()
+	s, theirs := session{o, conn}, o.settings
+	if o.readSettings != "" {
+		if err := conn.QueryRowContext(opening, o.readSettings).Scan(&theirs); err != nil {
+			return err
+		}
+	}
+	if theirs == o.settings {
+		return use(s)
+	}
+	// Without autocommit, even a read leaves a transaction open.
+	if err := s.execAll(ctx, `ROLLBACK AND NO CHAIN NO RELEASE`, o.settings); err != nil {
+		return err
+	}
+	if err := use(s); err != nil {
+		return err
+	}
+	return s.execAll(ctx, theirs)
+}
+
+func (s session) exec(ctx context.Context, statement string, args ...any) (affected int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	result, err := s.conn.ExecContext(ctx, statement, args...)
+	if err != nil {
+		return 0, err
+	}
+	return result.RowsAffected()
+}
+
+func (s session) execAll(ctx context.Context, statements ...string) (err error) {
+	for i := 0; i < len(statements) && err == nil; i++ {
+		_, err = s.exec(ctx, statements[i])
+	}
+	return err
+}
+
+// scan calls each for every row of a query. It does not trust the connection's own level. In MariaDB a lower one would
+// show events that may yet be rolled back, and a higher one would lock the gaps in which new events go.
+func (s session) scan(ctx context.Context, level sql.IsolationLevel, each func(*sql.Rows) error, query string) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	tx, err := s.conn.BeginTx(ctx, &sql.TxOptions{Isolation: level})
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback()
+	if s.beforeRead != "" {
+		if _, err := tx.ExecContext(ctx, s.beforeRead); err != nil {
+			return err
+		}
+	}
+	rows, err := tx.QueryContext(ctx, query)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		if err := each(rows); err != nil {
+			return err
+		}
+	}
+	if err := rows.Err(); err != nil {
+		return err
+	}
+	return tx.Commit()
+}
+
+// number returns 0 for a null, or for no row.
+func (s session) number(ctx context.Context, query string) (int64, error) {
+	var n sql.NullInt64
+	err := s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error { return rows.Scan(&n) }, query)
+	return n.Int64, err
+}
+
+// durably repeats a write until nothing has interrupted its wait for the synchronous standby. The write reports whether it changed anything.
+func (s session) durably(ctx context.Context, write func() (bool, error)) (wrote bool, err error) {
+	before, err := s.interruptions(ctx, s)
+	for err == nil {
+		if wrote, err = write(); !wrote {
+			break
+		}
+		var after string
+		if after, err = s.interruptions(ctx, s); after == before {
+			break
+		}
+		before = after
+	}
+	return wrote, err
+}
+
+// semiSyncInterruptions fails if the server has given up waiting for its standby. MariaDB also gives up
+// if a KILL reaches any session that commits in the same group, and of that the only trace is its count of those.
+func semiSyncInterruptions(ctx context.Context, s session) (string, error) {
+	values := map[string]string{}
+	isOn := func(list, name string) (bool, error) {
+		old, current := `rpl_semi_sync_master_`+name, `rpl_semi_sync_source_`+name
+		err := s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error {
+			var name, value string
+			err := rows.Scan(&name, &value)
+			values[strings.ToLower(name)] = value
+			return err
+		}, `SHOW GLOBAL `+list+` WHERE Variable_name IN ('com_kill', '`+old+`', '`+current+`')`)
+		return values[old] == "ON" || values[current] == "ON", err
+	}
+	if enabled, err := isOn("VARIABLES", "enabled"); !enabled || err != nil {
+		return "", err
+	}
+	waits, err := isOn("STATUS", "status")
+	if err == nil && !waits {
+		err = errors.New("semi-synchronous replication has fallen back to asynchronous, so a failover could undo an event's transaction: " +
+			"bring the standby back, or turn semi-synchronous replication off to go on without it")
+	}
+	if !s.isMariaDB {
+		return "", err
+	}
+	return values["com_kill"], err
+}

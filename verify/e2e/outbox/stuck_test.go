@@ -1,0 +1,124 @@
+package outbox_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/outbox"
+)
+
+func add(t *testing.T, db *sql.DB, box *outbox.Outbox, events ...outbox.Event) {
+	tx, err := db.BeginTx(t.Context(), nil)
+	check(t, err)
+	for _, e := range events {
+		check(t, box.Add(t.Context(), tx, e))
+	}
+	check(t, tx.Commit())
+}
+
+func (b *broker) await(t *testing.T, key string, n int, limit time.Duration) {
+	t.Helper()
+	for giveUp := time.Now().Add(limit); len(b.payloads(key)) < n; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("after %v the broker has %d of the %d events of %q", limit, len(b.payloads(key)), n, key)
+		}
+	}
+}
+
+// The stuck events fill a batch in each way: by their size, with one key, and with none.
+func stuckEventsHoldUpNoOtherKey(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	stuck := slices.Repeat([]outbox.Event{{Topic: "refused", Payload: make([]byte, outbox.MaxPayloadBytes)}}, 5)
+	var want []string
+	for i := range 350 {
+		want = append(want, fmt.Sprint(i))
+		stuck = append(stuck, outbox.Event{Topic: "booked", Key: "refused", Payload: []byte(want[i])}, outbox.Event{Topic: "refused"}, outbox.Event{Topic: "silent"})
+	}
+	add(t, db, box, stuck...)
+	var b broker
+	broken, repair := context.WithCancel(t.Context())
+	defer repair()
+	defer relay(box, func(ctx context.Context, e outbox.Event) error {
+		if e.Topic == "silent" {
+			select {
+			case <-ctx.Done():
+			case <-broken.Done():
+			}
+		}
+		if broken.Err() == nil && e.Key != "well" {
+			return errors.New("refused")
+		}
+		return b.publish(ctx, e)
+	})()
+	for n, limit := range []time.Duration{30 * time.Second, 8 * time.Second, 8 * time.Second} { // a silent call takes ten
+		add(t, db, box, outbox.Event{Topic: "booked", Key: "well"})
+		b.await(t, "well", n+1, limit)
+	}
+	repair()
+	awaitEmpty(t, db)
+	if got := b.payloads("refused"); !slices.Equal(got, want) {
+		t.Errorf("the broker has %q", got)
+	}
+}
+
+func aRefusedEventIsTriedAboutOnceASecond(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	add(t, db, box, outbox.Event{Topic: "refused"})
+	var tries atomic.Int64
+	var b broker
+	began := time.Now()
+	defer relay(box, func(ctx context.Context, e outbox.Event) error {
+		if tries.Add(1) < 3 {
+			return errors.New("refused")
+		}
+		return b.publish(ctx, e)
+	})()
+	if awaitEmpty(t, db); time.Since(began) < 2*time.Second {
+		t.Errorf("three tries took only %v", time.Since(began))
+	}
+}
+
+// Others can read a commit that the standby lacks: in MariaDB while it waits, and in PostgreSQL if it has not waited.
+func TestNoEventIsPublishedBeforeTheStandbyHasIt(t *testing.T) {
+	t.Parallel()
+	for kind, setting := range map[localdb.Kind]string{localdb.Postgres: "&synchronous_commit=local", localdb.MariaDB: ""} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			pair, err := localdb.NewPair(kind)
+			check(t, err)
+			defer pair.Close()
+			check(t, pair.Primary.Create("billing"))
+			db, err := pair.Primary.Open("billing")
+			check(t, err)
+			defer db.Close()
+			db = reopen(t, db, pair.Primary.DSN("billing")+setting)
+			defer db.Close()
+			box, err := outbox.Open(t.Context(), db)
+			check(t, err)
+			tx, err := db.BeginTx(t.Context(), nil)
+			check(t, err)
+			check(t, box.Add(t.Context(), tx, outbox.Event{Topic: "booked", Key: "late"}))
+
+			// The cut comes just after the relay has taken its lease.
+			var b broker
+			add(t, db, box, outbox.Event{Topic: "booked", Key: "control"})
+			defer relay(box, b.publish)()
+			awaitEmpty(t, db)
+			time.Sleep(50 * time.Millisecond)
+			check(t, pair.Cut())
+			committed := make(chan error, 1)
+			go func() { committed <- tx.Commit() }()
+			if time.Sleep(time.Second); len(b.payloads("late")) > 0 {
+				t.Error("an event was published that a failover would have lost")
+			}
+			check(t, pair.Heal())
+			check(t, <-committed)
+			b.await(t, "late", 1, 30*time.Second)
+		})
+	}
+}
