@@ -24,6 +24,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [mysql](mysql.md): why MySQL lost prepared work in a crash, and how one store serves it and MariaDB.
 - [testing-mysql](testing-mysql.md): a search of the store on MySQL, what held, and each class of bug that it found.
 - [xa-cost](xa-cost.md): the round trips, flushes and CPU of a part in MariaDB and MySQL, and why the targets were missed.
+- [checking-a-store](checking-a-store.md): A store may finish after one group's check, and begin only after every group's.
 - [store-identity](store-identity.md): Every part names its cluster, and only an operator lets a store go back in time.
 - [a-failover-is-a-start](a-failover-is-a-start.md): A process is admitted afresh when its database fails over, and a move discards what it gives up.
 - [a-mark-covers-commits](a-mark-covers-commits.md): How the loss of a store's last second is noticed, at no cost to a vote.

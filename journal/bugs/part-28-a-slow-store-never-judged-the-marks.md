@@ -1,5 +1,7 @@
 # part-28. Replicas of a slow and busy store let no other in, and found no copy
 
+**Open.** What remains is a write that takes over two seconds, which `TestANewcomerLeavesAVerySlowStoresReplicaAtWork` shows. The rest is fixed.
+
 **How it showed.** In a review of [check-1](check-1-a-copy-served-beside-its-original.md)'s fix. With a store that took a second to answer, a second replica was never let in while the first had work.
 
 **Cause.** A process judged the marks only when it had none left to write or read. Each rises once a second, so there was always another. A working replica then gave no verdict and found no fork.

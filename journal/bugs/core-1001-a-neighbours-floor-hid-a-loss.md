@@ -1,0 +1,15 @@
+# core-1001. Another service's floor hid a lost commit
+
+**Fixed.**
+
+**How it showed.** The outside search of the core restored a store of two services. One was refused, the other served, and half a minute later the first was served too.
+
+**Cause.** A floor belongs to the whole store, and was held back only for its own session's commits.
+
+**Fix.** Before a floor passes a neighbour's uncovered commits, the session is given them to look for. If one is missing and has committed, it notes that in the store, where the neighbour finds it. That uses only floors, so it holds for every store.
+
+We rejected holding the floor until the neighbour returns, since one that stays down would stop the other's pruning for good. To refuse both services would let one's credential stop the other. Floors for each service would change every store's format and contract.
+
+**Tests.** `TestAnotherServicesFloorHidesNoLoss` on the embedded store, `TestNoFloorPassesAnotherServicesLossUntilThatIsNoted`, and the planted bug `floor-hides-a-neighbours-loss`.
+
+**Cost.** Nothing while both run. After one has died, the other confirms its last commits.

@@ -1,0 +1,11 @@
+# record-1007. While one group is down, a service that restarts takes no work
+
+**Open.**
+
+**How it showed.** The outside check of clients' records restarted a service while one group of two was down. Every call with a key used up its context, and gave no reason.
+
+**Cause.** The absent group may have commits that the store lacks. Under [the rule](../checking-a-store.md) that now holds up all new work, and not only keys.
+
+**What has changed.** Callers and the log are told which group is missing. A group that is gone for good can be started with empty disks. The wait itself would end only if a service could leave a group out beforehand, which was not tried.
+
+**Test.** `TestAServiceThatRestartsWorksWhileOneGroupIsAway`, which is expected to fail.

@@ -1,0 +1,13 @@
+# record-1008. A backup that lacked any number of updates was served
+
+**Fixed.**
+
+**How it showed.** The outside check of clients' records emptied an account by `Update`, and restored a backup thirty seconds later.
+
+**Cause.** Only transactions raised the mark.
+
+**Fix.** An idle process raises it every five seconds, and every process once more as it stops. That covers plain SQL too, which a hook in `Update` would not. The last five seconds before a crash, and writes while the service is not served, leave no record, and the guarantees say so.
+
+**Tests.** `TestABackupOfAServiceWithoutTransactionsIsRefused`, `TestABackupThatLacksAnUpdateIsRefusedAfterACleanStop`, and the planted bug `idle-mark-not-raised`.
+
+**Cost.** A synced write every five seconds. A copy of an idle store, or a standby that has stalled, needs a word even if it lacks only marks.
