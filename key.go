@@ -90,9 +90,6 @@ func (c *Client) askAboutKey(ctx context.Context, service, key string, slot shar
 	}
 }
 
-// requestValue names the value in a key's record that has the digest of Exec's request. No service can have that name.
-const requestValue = ":request"
-
 // digestOf is the same for the same operations, in any order and at whichever shards.
 func digestOf(ops []protocol.Op) []byte {
 	each := make([]string, len(ops))
@@ -104,18 +101,10 @@ func digestOf(ops []protocol.Op) []byte {
 	return sum[:16]
 }
 
-// valuesToKeep returns the values for the key's record. Exec has no others, since each of its services keeps its own result.
-func (p *plan) valuesToKeep(results map[string][]byte) map[string][]byte {
-	if p.request == nil {
-		return results
-	}
-	return map[string][]byte{requestValue: p.request}
-}
-
-// differsFrom reports whether a key's record is plainly of another request. One with no digest shows only its services.
-func (p *plan) differsFrom(record steps.Record, request []byte) bool {
-	if p.request != nil && request != nil {
-		return !bytes.Equal(p.request, request)
+// differsFrom reports whether a key's record is plainly of another request. That of a Run shows only its services.
+func (p *plan) differsFrom(record steps.Record) bool {
+	if record.Whole > 0 {
+		return p.request != nil && record.Request != nil && !bytes.Equal(p.request, record.Request)
 	}
 	return slices.ContainsFunc(p.ops, func(op protocol.Op) bool {
 		return !slices.ContainsFunc(record.Services, func(name string) bool { return shard.Service(name) == shard.Service(op.Service) })
@@ -127,12 +116,7 @@ func (p *plan) readKept(kept []byte) (commit, error) {
 	if err != nil {
 		return commit{}, &UnknownError{Err: fmt.Errorf("what is kept under the key cannot be read: %w", err)}
 	}
-	var request []byte
-	if record.Whole > 0 {
-		request = record.Values[requestValue]
-		delete(record.Values, requestValue)
-	}
-	if p.differsFrom(record, request) {
+	if p.differsFrom(record) {
 		return commit{}, &UnknownError{Err: fmt.Errorf("%w, in transaction %s", ErrKeyReused, ID(id.Bytes()))}
 	}
 	return commit{Result: Result{id.Bytes(), record.Values, true}, services: record.Services, whole: record.Whole}, nil

@@ -178,6 +178,10 @@ func (r Record) Encode() []byte {
 	for _, service := range r.Services {
 		b = appendText(b, service)
 	}
+	if r.Request != nil {
+		// It goes as a value of the first service, and then an empty one. So a client that does not know of it reads no more than that service's result.
+		return appendText(appendText(appendText(appendText(append(b, 2), r.Services[0]), r.Request), r.Services[0]), "")
+	}
 	b = binary.AppendUvarint(b, uint64(len(r.Values)))
 	for _, name := range slices.Sorted(maps.Keys(r.Values)) {
 		b = appendText(appendText(b, name), r.Values[name])
@@ -196,8 +200,11 @@ func DecodeKept(b []byte) (protocol.ID, Record, error) {
 		r.Services = append(r.Services, service)
 	}
 	for n := d.count(); n > 0 && d.err == nil; n-- {
-		name := string(d.text())
-		r.Values[name] = d.text()
+		if name, value := string(d.text()), d.text(); r.Whole > 0 && len(r.Services) > 0 && name == r.Services[0] && n == 2 {
+			r.Request = value
+		} else if r.Request == nil {
+			r.Values[name] = value
+		}
 	}
 	d.require(len(d.rest) == 0)
 	return id, r, d.err

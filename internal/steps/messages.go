@@ -86,6 +86,7 @@ type Instruction struct {
 // A Record is what a second try with the same key is told of the first.
 type Record struct {
 	Services []string
-	Whole    int // so many of them, the first, keep their own results
-	Values   map[string][]byte
+	Whole    int               // so many of them, the first, keep their own results
+	Values   map[string][]byte // only if none is whole
+	Request  []byte            // only if some are: the digest of their operations, which 9d016a19 did not keep
 }
