@@ -20,7 +20,6 @@ package ticket
 import (
 	"bytes"
 	"crypto"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
@@ -81,8 +80,7 @@ func (c Chain) Sign(keyring *config.Keyring, service, request string) (string, e
 		return "", err
 	}
 	certificate, key := keyring.Signer()
-	var secret [16]byte
-	rand.Read(secret[:])
+	request, secret := secretFor(request)
 	b := append([]byte(domain), c...)
 	b, _ = binary.Append(b, binary.BigEndian, linkHead{keyring.Now().Unix(), nonceOf(secret), digest(request)})
 	b = append(append(b, byte(len(service))), service...)
@@ -120,6 +118,7 @@ type Call struct {
 	Chain    Chain      // for the calls that the service makes in turn
 
 	issued int64 // the last link
+	secret [16]byte
 	// covered is what the last signature covers. It stands for the ticket, since anybody can turn one ECDSA signature into another.
 	covered []byte
 }
@@ -152,7 +151,7 @@ func (c *Checker) Check(keyring *config.Keyring, ticket, request string) (Call, 
 		return Call{}, fmt.Errorf("it has version %d, and this release knows only %d", h.Version, version)
 	}
 	clear(signed[secretAt:][:len(h.Secret)])
-	call := Call{Work: h.Work, Priority: h.Priority, Chain: signed[len(domain):]}
+	call := Call{Work: h.Work, Priority: h.Priority, Chain: signed[len(domain):], secret: h.Secret}
 	var client signer
 	var l link
 	for depth := 0; rest.Len() > 0; depth++ {
@@ -225,12 +224,13 @@ func readLink(b *bytes.Buffer) (l link, _ error) {
 }
 
 // signer verifies a certificate once. After that it only checks that it has not expired or been revoked.
+// One that has is verified afresh, since its root may have been renewed.
 func (c *Checker) signer(keyring *config.Keyring, der []byte) (signer, error) {
 	c.mu.Lock()
 	s, ok := c.known[string(der)]
 	c.mu.Unlock()
-	if ok {
-		return s, keyring.Recheck(s.credential)
+	if ok && keyring.Accepts(s.credential) {
+		return s, nil
 	}
 	chain, err := x509.ParseCertificates(bytes.Clone(der))
 	if err != nil || len(chain) == 0 || len(chain) > 1 && !pki.External(chain[0]) || len(der)-len(chain[0].Raw) > maxIntermediateBytes {

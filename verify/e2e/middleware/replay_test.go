@@ -1,0 +1,78 @@
+package middleware_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/propagation"
+	"github.com/keelwright/keelwright/internal/ticket"
+	"github.com/keelwright/keelwright/middleware/kwhttp"
+)
+
+// A headerLog is a proxy that logs the headers of each request before it passes that on.
+type headerLog func(http.Header)
+
+func (log headerLog) RoundTrip(r *http.Request) (*http.Response, error) {
+	log(r.Header.Clone())
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (log headerLog) order(ctx context.Context, url, body string) error {
+	return post(&http.Client{Transport: kwhttp.Transport("yard", log)}, must(http.NewRequestWithContext(ctx, "POST", url, strings.NewReader(body))))
+}
+
+func replay(header http.Header, url, body string) error {
+	request := must(http.NewRequest("POST", url, strings.NewReader(body)))
+	request.Header = header
+	return post(http.DefaultClient, request)
+}
+
+// The outsider comes first, so the service cannot know the ticket for a used one. Nor can another replica, later.
+func TestATicketIsGoodForNoOtherBody(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	yard := w.start("yard", 1, record)
+	url := "http://" + yard.addresses[0] + "/orders"
+	outsider := headerLog(func(header http.Header) {
+		for _, body := range []string{"ours", "mine too", "min"} {
+			w.wantError(replay(header, url, body), nil, "403 Forbidden")
+		}
+		header.Set(propagation.SealHeader, string(ticket.NewSeal([]byte("ours"))))
+		w.wantError(replay(header, url, "ours"), nil, "another body")
+		header.Del(propagation.SealHeader)
+		w.wantError(replay(header, url, "ours"), nil, "another body")
+	})
+	check(w.run(func(ctx context.Context) error {
+		return errors.Join(outsider.order(ctx, url, "mine"), outsider.order(ctx, url, ""))
+	}))
+	w.want(yard, "desk:mine desk:")
+}
+
+func TestAUsedTicketRunsNoHandlerAgain(t *testing.T) {
+	for replica, name := range []string{"control, at the same replica", "at another replica"} {
+		t.Run(name, func(t *testing.T) {
+			if replica > 0 {
+				knownbug.Fails(t, "limit-15")
+			}
+			w := newWorld(t, httpProtocol)
+			var runs atomic.Int64
+			yard := w.start("yard", 2, func(ctx context.Context, db *sql.DB, order string) error {
+				runs.Add(1)
+				return record(ctx, db, order)
+			})
+			var logged http.Header
+			check(w.run(func(ctx context.Context) error {
+				return headerLog(func(h http.Header) { logged = h }).order(ctx, "http://"+yard.addresses[0]+"/orders", "mine")
+			}))
+			before := runs.Load()
+			if err := replay(logged, "http://"+yard.addresses[replica]+"/orders", "mine"); runs.Load() > before {
+				t.Errorf("the handler ran again, and the outsider was told %v", err)
+			}
+		})
+	}
+}
