@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -8,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // The acceptors start only once the old CA has expired, so the test does not race with that date.
@@ -73,4 +76,80 @@ func TestACommandWithAnOldProfileDoesNotBelieveARevokedAcceptor(t *testing.T) {
 			t.Errorf("a %s client believes all but %+v", name, silent)
 		}
 	}
+}
+
+// An image of the acceptor's machine, from before its key was revoked, is all that the restarted client can reach.
+func TestARestartedClientDoesNotBelieveARevokedAcceptor(t *testing.T) {
+	for _, profile := range []string{"in a file", "as text"} {
+		t.Run(profile, func(t *testing.T) {
+			s := newShell(t)
+			if profile == "as text" {
+				knownbug.MayFail(t, "limit-3")
+			}
+			s.found(1)
+			if err := os.CopyFS(filepath.Join(s.dir, "old"), os.DirFS(filepath.Join(s.dir, "c"))); err != nil {
+				t.Fatal(err)
+			}
+			dial := func(ctx context.Context) (*keelwright.Client, error) {
+				path := filepath.Join(s.dir, "old/client.toml")
+				if profile == "as text" {
+					return keelwright.Dial(ctx, "", keelwright.WithProfile(must(os.ReadFile(path))))
+				}
+				return keelwright.Dial(ctx, path)
+			}
+			s.ok("rotate c/acceptor-0/acceptor.toml --authority c/authority.toml")
+			acceptor := s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+			s.eventually("revoke --replaced --authority c/authority.toml", "saved by acceptors 0")
+			first := must(dial(s.ctx))
+			if profile == "as text" {
+				time.Sleep(time.Second)
+			} else {
+				s.await("the client to save the revocation", func() bool { return len(must(filepath.Glob(s.dir+"/old/client.toml?*"))) > 0 })
+			}
+			first.Close()
+			s.terminate(acceptor)
+
+			s.start("serve -p old/acceptor-0/acceptor.toml", nil)
+			s.eventually("status -p old/admin.toml", "1 of 1 acceptors are serving")
+			ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+			defer cancel()
+			if client, err := dial(ctx); err == nil {
+				client.Close()
+				t.Error("the client has connected to the revoked acceptor")
+			}
+		})
+	}
+}
+
+// The commands are the guide's.
+func TestAMachineWhoseAddressWasGivenToAnotherStaysOut(t *testing.T) {
+	s := newShell(t)
+	s.found(3)
+	acceptors := s.serveThree()
+	const status = "status -p c/admin.toml"
+	s.eventually(status, "3 of 3 acceptors are serving")
+	s.terminate(acceptors[2])
+	if err := os.Rename(filepath.Join(s.dir, "c/acceptor-2"), filepath.Join(s.dir, "old")); err != nil {
+		t.Fatal(err)
+	}
+	s.copyFile("old/acceptor.toml", "c/acceptor-2/acceptor.toml")
+
+	_, recipe, _ := strings.Cut(deployed("../docs/guides/growing.md"), "point the name at the new machine")
+	recipe, _, _ = strings.Cut(recipe, "\n#")
+	for _, command := range regexp.MustCompile(`(?m)^    keelwright (.*)`).FindAllStringSubmatch(recipe, -1) {
+		s.ok(strings.ReplaceAll(command[1], "prod/", "c/"))
+	}
+	s.ok("rejoin -p c/acceptor-2/acceptor.toml")
+	newer := s.start("serve -p c/acceptor-2/acceptor.toml", nil)
+	s.eventually(status, "3 of 3 acceptors are serving")
+	s.terminate(newer)
+
+	s.start("serve -p old/acceptor.toml", nil)
+	s.await("the old machine to be turned away", func() bool {
+		out, _ := s.command(status + " --json").Output()
+		if strings.Contains(string(out), `"serving": 3`) {
+			t.Fatal("the old machine serves")
+		}
+		return regexp.MustCompile(`"revoked": [1-9]`).Match(out)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"strconv"
 
@@ -94,6 +95,12 @@ func (c *Client) catchUp(ctx context.Context, a config.Acceptor, version string)
 	var theirs Trust
 	if _, err := c.request(ctx, a, trustPath, nil, &theirs); err == nil {
 		_ = c.keyring.Offer(theirs.Signed) // one that is not authentic changes nothing
+	}
+	if c.profile.Path() == "" { // the authority's envoy, whose list is saved with the authority
+		return
+	}
+	if err := c.keyring.SaveRevoked(); err != nil {
+		slog.Warn("cannot save a revocation", "err", err)
 	}
 }
 

@@ -52,7 +52,8 @@ type Profile struct {
 	ca         *x509.Certificate
 	credential tls.Certificate
 	trust      *pki.Trust
-	path       string // empty unless it was loaded
+	path       string      // empty unless it was loaded
+	revoked    []pki.KeyID // what was in the file beside it then; see revoked.go
 
 	// See pem.go.
 	issuer   *pki.Issuer    // nil unless an external one is trusted

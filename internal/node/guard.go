@@ -121,6 +121,26 @@ func (n *Node) reload(ctx context.Context, loop *transport.Loop) {
 	}
 }
 
+// saveRevoked saves each revocation that the node hears of, up to the end of ctx.
+func (n *Node) saveRevoked(ctx context.Context) {
+	for saved := (*pki.Trust)(nil); ; {
+		ended := ctx.Err() != nil
+		trust, changed := n.keyring.Trust()
+		if trust != saved {
+			if err := n.keyring.SaveRevoked(); err != nil {
+				n.logger.Warn("cannot save a revocation", "err", err)
+			}
+		}
+		if saved = trust; ended {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
 // guard sweeps at every interval in which there may be something to do, and at once when the trust list changes.
 func (n *Node) guard(ctx context.Context, loop *transport.Loop) {
 	due := loop.When(guardInterval, n.needsSweep)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
@@ -22,6 +23,7 @@ const (
 type Runner struct {
 	*transport.Loop
 	cancel context.CancelFunc
+	saving sync.WaitGroup
 }
 
 // Run binds addr (any port if it is empty) and keeps sessions to the acceptors until Close,
@@ -38,13 +40,15 @@ func (n *Node) Run(ctx context.Context, addr string, seeds []config.Acceptor, st
 	if n.Reseed != nil {
 		go n.reseedWhenAlone(ctx, loop)
 	}
+	r := &Runner{Loop: loop, cancel: cancel}
 	if n.reloads {
 		go n.reload(ctx, loop)
+		r.saving.Go(func() { n.saveRevoked(ctx) })
 	}
 	if n.keyring != nil {
 		go n.guard(ctx, loop)
 	}
-	return &Runner{loop, cancel}, nil
+	return r, nil
 }
 
 func (n *Node) reseedWhenAlone(ctx context.Context, loop *transport.Loop) {
@@ -73,6 +77,7 @@ func (n *Node) Refused(ctx context.Context, r *Runner, acceptors int) <-chan err
 // Close ends every session.
 func (r *Runner) Close() error {
 	r.cancel()
+	defer r.saving.Wait() // the process may be about to exit
 	return r.Loop.Close()
 }
 

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/ops/credentials"
 	"github.com/keelwright/keelwright/internal/server"
 )
@@ -19,14 +21,26 @@ import (
 // acceptor 0 is back. The control keeps its disk.
 func TestARevokedAcceptorsKeyCannotReachTheGroupThroughANewDisk(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ lost, oldProfile bool }{
+	for name, c := range map[string]struct{ lost, oldProfile, newMachine bool }{
 		"control, the disk is kept":                        {},
 		"control, the disk is kept and the profile is old": {oldProfile: true},
 		"the disk is lost":                                 {lost: true},
+		"the disk is lost and the profile is old":          {lost: true, oldProfile: true},
+		"the machine is new and the profile is old":        {lost: true, oldProfile: true, newMachine: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if c.newMachine {
+				knownbug.MayFail(t, "guard-5")
+			}
 			g := found(t)
+			handOut := func() string { // a copy of the profile as it is now, which no command updates
+				path := filepath.Join(t.TempDir(), "acceptor.toml")
+				check(g.members[1].profile.Save(path))
+				return path
+			}
+			onMachine, onNewMachine := handOut(), handOut()
+			g.members[1].profile = must(config.Load(onMachine))
 			stolen := g.members[2].profile
 			g.start(0)
 			g.start(1)
@@ -42,8 +56,13 @@ func TestARevokedAcceptorsKeyCannotReachTheGroupThroughANewDisk(t *testing.T) {
 			hosts := slices.Clone(layout.Groups[0].Hosts)
 			hosts[0].Generation, layout.Groups[0].Hosts = 1, hosts
 			thief := g.intrude(stolen, 1)
-			if !c.oldProfile {
+			switch {
+			case !c.oldProfile:
 				g.members[1].profile = must(config.Load(g.Acceptor(1)))
+			case c.newMachine, !c.lost:
+				g.members[1].profile = must(config.Load(onNewMachine))
+			default:
+				g.members[1].profile = must(config.Load(onMachine))
 			}
 			if c.lost {
 				check(errors.Join(os.RemoveAll(g.members[1].profile.Server.Dir), server.Rejoin(nil, g.members[1].profile)))
