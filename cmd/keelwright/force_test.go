@@ -48,7 +48,7 @@ func forceWhatTwoLostDisksLeftLocked(t *testing.T, size int) {
 	}
 	force := "force " + id.String() + admin
 	s.fails(force+" --abort", "nothing was forced")
-	s.fails(force, "[commit abort]")
+	s.fails(force, "exactly one of --commit and --abort")
 
 	for _, acceptor := range acceptors {
 		s.terminate(acceptor)

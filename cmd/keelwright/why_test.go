@@ -154,8 +154,11 @@ func TestPendingShowsWhatIsNotAppliedAndWhoIsDown(t *testing.T) {
 	metrics, full, stopBilling := s.troubledCluster()
 	full.Store(true)
 	id := must(s.dial("c/client.toml").Commit(s.ctx, op("yard", ""), op("billing", "")))
-	s.eventually("pending -p c/admin.toml", "billing  committed  no space left on device")
+	s.eventually("pending -p c/admin.toml", "billing  committed  its store has failed")
 	s.eventually("pending --json -p c/admin.toml", id.String())
+	if out := s.ok("pending --json -p c/admin.toml") + s.ok("status --json -p c/admin.toml"); strings.Contains(out, "no space left") {
+		t.Errorf("an operator is shown the store's error, which could quote a row:\n%s", out)
+	}
 	s.eventually("status -p c/admin.toml", "billing: it has held a decided part")
 	const none = `keelwright_service_oldest_unapplied_seconds{acceptor="0",group="0",participant="billing"} 0` + "\n"
 	if strings.Contains(s.get(metrics, http.StatusOK), none) {
@@ -207,7 +210,7 @@ func TestTheConsoleSaysWhyInABrowser(t *testing.T) {
 	b := s.browse(program, console.URL+"&tx="+result.ID.String())
 	b.see("recent", "not submitted", "billing: failed")
 	b.see("tx-time", "in all", "calling services", "billing's vote")
-	b.see("trouble", "is committed, and not applied", "no space left on device")
+	b.see("trouble", "is committed, and not applied", "its store has failed")
 	if *pictures != "" {
 		b.photograph(*pictures)
 	}
