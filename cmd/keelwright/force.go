@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -34,6 +35,12 @@ The acceptors save the order, and a service that was away is told when it return
 Lookups stay unknown, or expired.`,
 		Example: `  keelwright force 9f3c61d2a07b45e8-0000002a-5be1c0d47a9e4f6c31d80a6e97c2f45b8d2b7310e6f4a9c5 --abort`,
 		Args:    oneArgument("the transaction's id"),
+		PreRunE: func(*cobra.Command, []string) error {
+			if commit == abort { // by their values, since a script may write --abort=false
+				return errors.New("nothing was forced: give exactly one of --commit and --abort")
+			}
+			return nil
+		},
 		RunE: flags.withTransaction(func(cmd *cobra.Command, client *admin.Client, id keelwright.ID) error {
 			outcome := keelwright.Aborted
 			if commit {
@@ -52,7 +59,5 @@ Lookups stay unknown, or expired.`,
 	flags.register(cmd)
 	cmd.Flags().BoolVar(&commit, "commit", false, "every service that holds its part applies it")
 	cmd.Flags().BoolVar(&abort, "abort", false, "every service that holds its part discards it")
-	cmd.MarkFlagsOneRequired("commit", "abort")
-	cmd.MarkFlagsMutuallyExclusive("commit", "abort")
 	return cmd
 }

@@ -109,3 +109,11 @@ func TestNoCommandPrintsTheKeyInTheProfileVariable(t *testing.T) {
 		}
 	}
 }
+
+func TestForceTakesNoFalseFlagForAnOrder(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	for _, flags := range []string{"--abort=false", "--commit=false", "--commit --abort"} {
+		s.fails("force -p c/admin.toml "+unusedID+" "+flags, "exactly one of")
+	}
+}
