@@ -103,7 +103,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.participant }} has held a decided part and its locks for {{ $value | humanizeDuration }}. `keelwright pending` has its store's error."
+          summary: "{{ $labels.participant }} has held a decided part and its locks for {{ $value | humanizeDuration }}. `keelwright pending` lists it, and the service's log has its store's error."
           runbook: a-stuck-participant
 
       - alert: KeelwrightCannotConnect

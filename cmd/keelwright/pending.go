@@ -21,7 +21,7 @@ func pendingCommand() *cobra.Command {
 		Use:   "pending",
 		Short: "List what holds locks, and whom it is waiting for",
 		Long: `List the undecided transactions that the acceptors are coordinating, oldest first. Then list the
-parts that are decided and not yet applied, each with its store's error, and the services that are
+parts that are decided and not yet applied, each with whether its store has failed, and the services that are
 down, whose parts cannot be listed.
 
 It changes nothing. A transaction whose coordinator is down appears once a participant or its

@@ -52,7 +52,7 @@ func readServices(dir *directory) (*servicesFile, error) {
 	return s, json.Unmarshal([]byte(line), &s.keys)
 }
 
-// names leaves out a service whose key has been revoked, which is how an operator is rid of one.
+// names leaves out a service that has been revoked as a holder, which is how an operator is rid of one.
 func (s *servicesFile) names(revoked func(key string) bool) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()

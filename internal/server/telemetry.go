@@ -129,12 +129,20 @@ func (t *telemetry) unapplied() (parts []admin.Unapplied, more int) {
 		more += max(int(x.UnappliedTotal)-len(x.Unapplied), 0)
 		for _, u := range x.Unapplied {
 			if slices.Contains(x.services, u.Service) {
-				parts = append(parts, admin.Unapplied{ID: u.ID.Bytes(), Service: u.Service, Outcome: u.Outcome.String(), Age: u.Age + time.Since(x.at), Error: printable.String(u.Error)})
+				parts = append(parts, admin.Unapplied{ID: u.ID.Bytes(), Service: u.Service, Outcome: u.Outcome.String(), Age: u.Age + time.Since(x.at), Error: withoutText(u.Error)})
 			}
 		}
 	}
 	slices.SortFunc(parts, func(x, y admin.Unapplied) int { return cmp.Compare(y.Age, x.Age) })
 	return parts, more
+}
+
+// withoutText stands in for a store's error in applying a part, which can quote a row.
+func withoutText(storeError string) string {
+	if storeError == "" {
+		return ""
+	}
+	return "its store has failed: the service's log has the error"
 }
 
 // addTo completes a status that has its services.

@@ -104,6 +104,13 @@ func (s *server) revoked(keyAndTerm string) bool {
 	return trust.Revokes(key) || trust.Revokes(term)
 }
 
+// holderRevoked is like revoked, but leaves out a key that was revoked by itself, since its holder may have another.
+func (s *server) holderRevoked(keyAndTerm string) bool {
+	trust, _ := s.keyring.Trust()
+	key, term := pki.SplitTerm(keyAndTerm)
+	return trust.Revokes(cmp.Or(term, key)) // without a term, as for an external certificate, the key stands for its holder
+}
+
 // Trust implements [admin.Source].
 func (s *server) Trust(ctx context.Context) (admin.Trust, error) {
 	trust, err := s.trust.save()

@@ -10,6 +10,8 @@
 
 We did not have services send less, as was first proposed. A programmer would have lost the handler's error, and services of an earlier release would have gone on leaking.
 
+`pending` and the console also showed the text of a store's failed `Commit`. An application's own store can put anything there, so they now say only that it failed, and the service logs the text (`TestPendingShowsWhatIsNotAppliedAndWhoIsDown`). `status` still shows why a store cannot list its parts, a call that is given no payload.
+
 **Test.** `TestAnErrorTakesNoPayloadToAnAcceptorsDiskOrToAnOperator` (`cmd/keelwright`).
 
 **Cost.** An operator sees that a handler failed, and must ask its client or its service why.
