@@ -14,6 +14,9 @@ import (
 // maxIntermediates is how many CAs may stand between an external certificate and its root.
 const maxIntermediates = 4
 
+// maxIssuerLead is how far ahead of ours an issuer's clock may be. Some do not backdate what they sign, and its holder uses it at once.
+const maxIssuerLead = time.Minute
+
 // An Issuer is an external source of certificates, such as cert-manager or SPIRE. It can vouch for a
 // holder of any role. It cannot sign a trust list, so it cannot undo a revocation. It is never altered.
 type Issuer struct {
@@ -75,6 +78,12 @@ func (i *Issuer) Verify(cluster string, chain []*x509.Certificate, serverName st
 	}
 	if err != nil {
 		return Credential{}, fmt.Errorf("%w: %w", ErrForeign, err)
+	}
+	latest := now.Add(maxIssuerLead)
+	for _, cert := range chain {
+		if cert.NotBefore.After(now) && cert.NotBefore.Before(latest) {
+			now = cert.NotBefore
+		}
 	}
 	verified, err := verifyChain(leaf, x509.VerifyOptions{Roots: poolOf(i.Roots), Intermediates: poolOf(chain[1:]), CurrentTime: now}, serverName != "")
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"math/big"
@@ -22,15 +23,7 @@ func TestTicketsSignedWithExternalCertificates(t *testing.T) {
 	authority, ca := newAuthority(), issuer.New()
 	authority.SetIssuer(must(pki.NewIssuer("example.com", ca.Root)))
 	external := func(holder string, key crypto.Signer) *config.Keyring {
-		dir := t.TempDir()
-		if err := errors.Join(
-			ca.Issue("spiffe://example.com/keelwright/"+authority.Cluster+"/"+holder, key).Write(dir),
-			must(authority.Client("template")).Save(dir+"/template.toml"),
-			must(authority.WithPEM(dir+"/template.toml", config.PEMFiles{Certificate: "tls.crt", Key: "tls.key", Bundle: "ca.crt"})).Save(dir+"/profile.toml"),
-		); err != nil {
-			t.Fatal(err)
-		}
-		return ring(config.Load(dir + "/profile.toml"))
+		return ring(externalProfile(t, authority, ca, holder, key), nil)
 	}
 	vessel, billing := external("service/vessel", issuer.NewKey()), ring(authority.Service("billing"))
 	var checker ticket.Checker
@@ -79,5 +72,53 @@ func TestAUsedTicketIsKnownUnderAnotherSignature(t *testing.T) {
 	new(big.Int).Sub(key.Params().N, new(big.Int).SetBytes(s)).FillBytes(s)
 	if call, err := checker.Check(vessel, base64.RawURLEncoding.EncodeToString(altered), request); err == nil && !checker.Used(call) {
 		t.Error("it would be admitted again")
+	}
+}
+
+func externalProfile(t *testing.T, authority *config.Authority, ca *issuer.CA, holder string, key crypto.Signer, adjust ...func(*x509.Certificate)) *config.Profile {
+	dir := t.TempDir()
+	if err := errors.Join(
+		ca.Issue("spiffe://example.com/keelwright/"+authority.Cluster+"/"+holder, key, adjust...).Write(dir),
+		must(authority.Client("template")).Save(dir+"/template.toml"),
+		must(authority.WithPEM(dir+"/template.toml", config.PEMFiles{Certificate: "tls.crt", Key: "tls.key", Bundle: "ca.crt"})).Save(dir+"/profile.toml"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	return must(config.Load(dir + "/profile.toml"))
+}
+
+func TestACertificateFromAClockThatIsALittleAheadIsGoodAtOnce(t *testing.T) {
+	authority, ca := newAuthority(), issuer.New()
+	authority.SetIssuer(must(pki.NewIssuer("example.com", ca.Root)))
+	for lead, want := range map[time.Duration]error{30 * time.Second: nil, 10 * time.Minute: pki.ErrExpired} {
+		desk := externalProfile(t, authority, ca, "client/desk", issuer.NewKey(), func(c *x509.Certificate) { c.NotBefore = time.Now().Add(lead) })
+		text := must(ticket.Begin([16]byte{7}, 9, false).Sign(ring(desk, nil), "vessel", request))
+		if _, err := new(ticket.Checker).Check(ring(authority.Service("vessel")), text, request); !errors.Is(err, want) {
+			t.Errorf("from %v ahead: got %v, want %v", lead, err, want)
+		}
+	}
+}
+
+func TestAKnownCallerOutlastsARootThatHasBeenRenewed(t *testing.T) {
+	authority, root, now := newAuthority(), (*issuer.CA)(nil).Intermediate(), time.Now()
+	clock, nextWeek := func() time.Time { return now }, now.AddDate(0, 0, 7)
+	authority.SetIssuer(must(pki.NewIssuer("example.com", root.Root)))
+	desk := config.NewKeyring(externalProfile(t, authority, root, "client/desk", issuer.NewKey(), func(c *x509.Certificate) { c.NotAfter = nextWeek }), clock)
+	var checker ticket.Checker
+	call := func() error {
+		vessel := config.NewKeyring(must(authority.Service("vessel")), clock)
+		_, err := checker.Check(vessel, must(ticket.Begin([16]byte{7}, 9, false).Sign(desk, "vessel", request)), request)
+		return err
+	}
+	if err := call(); err != nil {
+		t.Fatal(err)
+	}
+	now = now.AddDate(0, 0, 2)
+	if err := call(); !errors.Is(err, pki.ErrExpired) {
+		t.Errorf("once the root has ended: %v", err)
+	}
+	authority.SetIssuer(must(pki.NewIssuer("example.com", root.Renewed(nextWeek))))
+	if err := call(); err != nil {
+		t.Errorf("with the renewed root: %v", err)
 	}
 }

@@ -48,6 +48,14 @@ func (ca *CA) Intermediate() *CA {
 	return next
 }
 
+// Renewed returns a root's certificate in PEM, with the same key and another end.
+func (ca *CA) Renewed(end time.Time) []byte {
+	template := *ca.cert
+	template.NotAfter = end
+	_, root := ca.sign(&template, ca.key)
+	return root
+}
+
 func (ca *CA) sign(template *x509.Certificate, key crypto.Signer) (*x509.Certificate, []byte) {
 	der := must(x509.CreateCertificate(rand.Reader, template, ca.cert, key.Public(), ca.key))
 	return must(x509.ParseCertificate(der)), append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), ca.chain...)
