@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -13,7 +15,10 @@ import (
 )
 
 func pauseCommand() *cobra.Command {
-	var flags adminFlags
+	var (
+		flags adminFlags
+		limit time.Duration
+	)
 	cmd := &cobra.Command{
 		Use:   "pause SERVICE... -- COMMAND [ARGUMENT...]",
 		Short: "Run a command while some services agree and stand still",
@@ -21,7 +26,8 @@ func pauseCommand() *cobra.Command {
 command, and let go. Copies or snapshots that the command takes have all of each transaction or
 none of it, and a migration meets no held part. Callers wait for as long as their contexts allow.
 
-If this process dies, the pause ends by itself within about five seconds.
+If this process dies, the pause ends by itself within about five seconds. If the command
+outlasts --limit, it is killed and the pause ends.
 
 The exit status is 0 only if the pause held throughout and the command succeeded. With --json,
 the command's output goes to standard error.`,
@@ -30,12 +36,16 @@ the command's output goes to standard error.`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if dash := cmd.ArgsLenAtDash(); dash < 1 || dash == len(args) {
 				return errors.New("pause takes the services, then --, then a command (see `keelwright pause --help`)")
+			} else if limit < 0 {
+				return errors.New("--limit cannot be negative")
 			}
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			services, words := args[:cmd.ArgsLenAtDash()], args[cmd.ArgsLenAtDash():]
-			command := exec.CommandContext(cmd.Context(), words[0], words[1:]...)
+			running, kill := context.WithCancelCause(cmd.Context())
+			defer kill(nil)
+			command := exec.CommandContext(running, words[0], words[1:]...)
 			command.Stdin, command.Stdout, command.Stderr = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 			if flags.asJSON {
 				command.Stdout = command.Stderr
@@ -50,8 +60,11 @@ the command's output goes to standard error.`,
 
 			var failure error
 			result, err := pause.Run(cmd.Context(), client.Profile(), services, flags.timeout, func() {
+				if limit > 0 {
+					defer time.AfterFunc(limit, func() { kill(fmt.Errorf("it was killed after %v; if it needs longer, raise --limit", limit)) }).Stop()
+				}
 				if err := command.Run(); err != nil {
-					failure = fmt.Errorf("the command failed: %w", err)
+					failure = fmt.Errorf("the command failed: %w", cmp.Or(context.Cause(running), err))
 				}
 			})
 			if flags.asJSON {
@@ -66,6 +79,7 @@ the command's output goes to standard error.`,
 		},
 	}
 	flags.register(cmd)
+	cmd.Flags().DurationVar(&limit, "limit", 5*time.Minute, "how long the command may run; 0 is for ever")
 	timeout := cmd.Flags().Lookup("timeout")
 	flags.timeout = 10 * time.Second // twice the time in which locks are released
 	timeout.DefValue, timeout.Usage = flags.timeout.String(), "how long to wait for the acceptors and the services, before the command and after it; 0 is for ever"

@@ -14,6 +14,9 @@ func TestPauseSaysWhetherItHeld(t *testing.T) {
 	}
 	s.ok(pause+"--json yard -- true", `"held": true`, `"exit_status": 0`)
 	s.fails(pause+"yard -- false", "the command failed: exit status 1")
+	s.fails(pause+"--limit 100ms yard -- sleep 600", "killed after 100ms")
+	must(s.dial("c/client.toml").Commit(s.ctx, op("yard", "")))
+	s.ok("pause --help", "(default 5m0s)")
 	s.fails(pause+"yard -- no-such-program", "not found")
 	s.fails(pause+"yrad -- true", `the command was not run: no service named "yrad"`)
 	s.fails(pause+"yard true", "then --")
