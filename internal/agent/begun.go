@@ -39,14 +39,24 @@ func (b *begun) add(tx *keelwright.Transaction) bool {
 	for _, op := range tx.Ops() {
 		bytes += overheadBytes + len(op.Payload)
 	}
+	if !b.borrow(bytes) {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	id := tx.ID()
+	b.entries[id] = entry{tx: tx, bytes: bytes, expiry: time.AfterFunc(keepFor, func() { b.forget(id) })}
+	return true
+}
+
+// borrow takes room for a transaction that a call holds, and reports whether there was any. A negative number gives it back.
+func (b *begun) borrow(bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if bytes > b.room {
 		return false
 	}
 	b.room -= bytes
-	id := tx.ID()
-	b.entries[id] = entry{tx: tx, bytes: bytes, expiry: time.AfterFunc(keepFor, func() { b.forget(id) })}
 	return true
 }
 

@@ -62,11 +62,15 @@ func (s *transactions) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.S
 	defer cancel()
 	held, ok := s.begun.find(id)
 	switch {
+	case !ok && !s.begun.borrow(len(req.Copy)):
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("the outcome is unknown, so submit it again: the agent holds too many transactions to take this copy"))
 	case !ok:
+		defer s.begun.borrow(-len(req.Copy))
 		return answer(s.settle(ctx, id, req.Copy)), nil
 	case held.refusal != nil:
 		return answer(held.refusal), nil
 	}
+	req.Copy = nil // which nothing has been charged for
 	switch err = s.client.Submit(ctx, held.tx); {
 	case errors.Is(err, keelwright.ErrRefused), errors.Is(err, keelwright.ErrInvalid):
 		s.begun.refuse(id, err)
