@@ -46,7 +46,20 @@ func TestDamageIsAnError(t *testing.T) {
 			return err
 		}
 	}
+	removeFiles := func(pattern string) func(vfs.FS) error {
+		return func(fs vfs.FS) error {
+			names, err := fs.List("db/tables")
+			for _, name := range names {
+				if strings.Contains(name, pattern) {
+					err = errors.Join(err, fs.Remove("db/tables/"+name))
+				}
+			}
+			return err
+		}
+	}
 	for name, harm := range map[string]func(vfs.FS) error{
+		"no table files":   removeFiles(".sst"),
+		"no manifest":      removeFiles("MANIFEST"),
 		"no log":           remove("db/log"),
 		"no tables":        remove("db/tables"),
 		"an old log":       rollBack("db/log"),
