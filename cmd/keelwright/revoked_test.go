@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,4 +153,30 @@ func TestAMachineWhoseAddressWasGivenToAnotherStaysOut(t *testing.T) {
 		}
 		return regexp.MustCompile(`"revoked": [1-9]`).Match(out)
 	})
+}
+
+// The client asks as a console does.
+func TestAnAdminsOldKeyIsNotRevokedWhileItIsInUse(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.copyFile("c/admin.toml", "console.toml")
+	s.eventually("status -p console.toml", "1 of 1 acceptors are serving")
+	const authority = " --authority c/authority.toml"
+	s.ok("rotate c/admin.toml" + authority)
+
+	console := must(admin.NewClient(must(config.Load(filepath.Join(s.dir, "console.toml")))))
+	console.Status(s.ctx)
+	ctx, stop := context.WithCancel(s.ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer stop()
+	asking.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			console.Status(ctx)
+		}
+	})
+	s.fails("revoke --replaced"+authority, "admin/admin still uses its old key")
+	s.copyFile("c/admin.toml", "console.toml")
+	s.eventually("revoke --replaced"+authority, "saved by acceptors 0")
 }

@@ -128,7 +128,10 @@ func (c *Client) reload() {
 func (c *Client) forgetLinks() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.links = nil // their connections close once they have been idle
+	for _, link := range c.links {
+		link.CloseIdleConnections() // or their key would still seem to be in use
+	}
+	c.links = nil
 }
 
 func (c *Client) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

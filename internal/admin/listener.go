@@ -22,6 +22,7 @@ const maxConnections = 256
 // that has the most, among those on which no admin has made a request.
 type Listener struct {
 	net.Listener
+	callers callers
 	// Divert, if set, is given each connection that begins with [transport.StreamMark], and reports whether it had room.
 	Divert func(net.Conn) bool
 

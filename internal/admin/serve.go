@@ -20,12 +20,17 @@ const requestTimeout = 10 * time.Second
 // Serve answers on ln until ctx ends. It then closes ln and returns nil.
 func Serve(ctx context.Context, ln *Listener, keyring *config.Keyring, src Source) error {
 	server := &http.Server{
-		Handler:        adminsOnly(keyring, http.TimeoutHandler(routes(keyring, src), requestTimeout, "the acceptor did not answer in time")),
+		Handler:        adminsOnly(keyring, &ln.callers, http.TimeoutHandler(routes(keyring, src), requestTimeout, "the acceptor did not answer in time")),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ConnContext:    withConnection,
 		ReadTimeout:    requestTimeout,
 		WriteTimeout:   2 * requestTimeout,
 		MaxHeaderBytes: 8 << 10,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				ln.callers.forget(conn.RemoteAddr().String())
+			}
+		},
 		// Otherwise any unauthenticated peer could fill the log with failed handshakes.
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
 	}
@@ -37,14 +42,16 @@ func Serve(ctx context.Context, ln *Listener, keyring *config.Keyring, src Sourc
 	return nil
 }
 
-func adminsOnly(keyring *config.Keyring, next http.Handler) http.Handler {
+func adminsOnly(keyring *config.Keyring, open *callers, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The handshake has verified the certificate, but a connection can outlast a revocation.
-		if err := keyring.Require(r.TLS.PeerCertificates[0], pki.RoleAdmin); err != nil {
+		credential, err := keyring.Require(r.TLS.PeerCertificates[0], pki.RoleAdmin)
+		if err != nil {
 			w.Header().Set("Connection", "close")
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
+		open.note(r.RemoteAddr, credential)
 		keepConnection(r.Context())
 		trust, _ := keyring.Trust()
 		w.Header().Set(trustVersionHeader, strconv.FormatInt(trust.Version, 10))

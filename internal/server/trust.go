@@ -118,7 +118,7 @@ func (s *server) Trust(ctx context.Context) (admin.Trust, error) {
 		return admin.Trust{}, err
 	}
 	byLink, err := inEachLink(ctx, s.state.Load(), func(l runningLink) []pki.Credential { return l.node.InUse() })
-	inUse := append(slices.Concat(byLink...), s.keyring.Own())
+	inUse := append(slices.Concat(append(byLink, s.admins.InUse())...), s.keyring.Own())
 	slices.SortFunc(inUse, func(a, b pki.Credential) int { return cmp.Compare(a.Key, b.Key) })
 	return admin.Trust{Signed: trust.Signed, Version: trust.Version, InUse: slices.Compact(inUse)}, err
 }
