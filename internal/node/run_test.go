@@ -33,18 +33,25 @@ func must[T any](v T, err error) T {
 
 // mustConnect starts an acceptor, and a client whose profile has it at acceptor.example.
 func mustConnect(t *testing.T, adjust func(client *Node, acceptor *net.UDPAddr)) {
+	mustConnectTo(t, time.Minute, func(client *Node, acceptor *net.UDPAddr) string {
+		adjust(client, acceptor)
+		return "acceptor.example:7400"
+	})
+}
+
+func mustConnectTo(t *testing.T, patience time.Duration, address func(client *Node, acceptor *net.UDPAddr) string) {
 	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
 	acceptor := New(transport.Config{TLS: must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"})).TLS(), Listen: true})
 	acceptor.Attach(lobby{connected: func() {}})
 	listener := must(acceptor.Run(t.Context(), "127.0.0.1:0", nil, acceptor.Step))
 	defer listener.Close()
 
-	ctx, connected := context.WithTimeout(t.Context(), time.Minute)
+	ctx, connected := context.WithTimeout(t.Context(), patience)
 	defer connected()
 	client := New(transport.Config{TLS: must(authority.Client("c")).TLS()})
 	client.Attach(lobby{connected: connected})
-	adjust(client, net.UDPAddrFromAddrPort(listener.Addr()))
-	defer must(client.Run(ctx, "", authority.Acceptors, client.Step)).Close()
+	seeds := []config.Acceptor{{Address: address(client, net.UDPAddrFromAddrPort(listener.Addr()))}}
+	defer must(client.Run(ctx, "", seeds, client.Step)).Close()
 	if <-ctx.Done(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		t.Fatal("it never connected")
 	}
