@@ -4,7 +4,10 @@ groups:
   - name: keelwright
     rules:
       - alert: KeelwrightNoMajority
-        expr: max by (group) (keelwright_serving) == 0
+        # A group that is wholly down has no series, so the other groups say that it is active or retiring.
+        expr: |
+          max by (group) (keelwright_serving) == 0
+          or (max by (group) (label_replace(keelwright_group_stage, "group", "$1", "of", "(.*)")) > 0 < 3) unless on (group) keelwright_serving
         for: 15s
         labels: {severity: page}
         annotations:

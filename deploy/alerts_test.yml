@@ -20,6 +20,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelwrightNoMajority", group="0"}', value: 1}
 
+  - name: a whole group that is down is a page, unless it is joining or has retired
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelwright", instance="a"}', values: 1x8}
+      - {series: 'keelwright_serving{acceptor="16", group="1"}', values: 1 1 1 stale}
+      - {series: 'keelwright_serving{acceptor="32", group="2"}', values: 1x8}
+      - {series: 'keelwright_group_stage{acceptor="32", group="2", of="0"}', values: 3x8}
+      - {series: 'keelwright_group_stage{acceptor="32", group="2", of="1"}', values: 2x8}
+      - {series: 'keelwright_group_stage{acceptor="32", group="2", of="2"}', values: 1x8}
+      - {series: 'keelwright_group_stage{acceptor="32", group="2", of="3"}', values: 0x8}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="KeelwrightNoMajority", group="1"}', value: 1}
+
   - name: declining is no failure, and timing out is
     interval: 1m
     input_series:

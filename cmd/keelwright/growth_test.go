@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -129,4 +130,20 @@ func TestAMistypedAdditionIsCalledOff(t *testing.T) {
 	s.fails(add+" --cancel", "no group has those addresses")
 	s.ok(status, "1 of 1 acceptors are serving")
 	s.ok(revoke, "saved by acceptors 0.")
+}
+
+func TestStatusFailsUnlessAnActiveGroupServes(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	founder := s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	const status = "status -p c/admin.toml"
+	s.eventually(status, "1 of 1 acceptors are serving")
+	s.interrupt("add c --acceptors "+freeAddress(), "starting")
+	metrics := freeAddress()
+	s.start("serve -p c/acceptor-16/acceptor.toml --metrics "+metrics, nil)
+	s.eventually(status, "2 of 2 acceptors are serving")
+	s.get("http://"+metrics+"/metrics", http.StatusOK, `keelwright_group_stage{acceptor="16",group="1",of="0"} 1`, `of="1"} 0`)
+	s.ok(status)
+	s.terminate(founder)
+	s.fails(status, "no acceptor of an active group")
 }

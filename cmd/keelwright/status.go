@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
@@ -45,6 +46,8 @@ is not connected to every acceptor that can.`,
 				return errors.New("no acceptor answered: they are down, or out of reach, or refuse this profile's credential")
 			} else if report.Serving == 0 {
 				return errors.New("no acceptor is serving: transactions are refused until a majority can talk")
+			} else if !slices.ContainsFunc(report.Acceptors, report.takesWork) {
+				return errors.New("no acceptor of an active group is serving, so new transactions are refused")
 			}
 			return report.require(cmd.Flags().Args())
 		}),
@@ -76,12 +79,18 @@ func newStatusReport(answers []admin.Answer[admin.Status], client *admin.Client)
 	return r
 }
 
-// require fails unless each of some services can be given work by every acceptor that serves. Only the operator
+// takesWork reports whether an acceptor takes new transactions. One can also serve in a group that is joining or retiring.
+func (r statusReport) takesWork(a admin.Answer[admin.Status]) bool {
+	g, _ := r.Groups.Layout().Group(a.Group())
+	return a.View != nil && a.View.Serving && g.Stage == protocol.Active
+}
+
+// require fails unless each of some services can be given work by every acceptor that takes any. Only the operator
 // knows which should be running: an acceptor has not heard of one that was issued later and never got through.
 func (r statusReport) require(services []string) error {
 	for _, name := range services {
 		for _, a := range r.Acceptors {
-			if a.View != nil && a.View.Serving && !slices.ContainsFunc(a.View.Services, func(s admin.Service) bool { return s.Name == name && s.Connected }) {
+			if r.takesWork(a) && !slices.ContainsFunc(a.View.Services, func(s admin.Service) bool { return s.Name == name && s.Connected }) {
 				return fmt.Errorf("the service %q is not connected to acceptor %d: check that it runs, and read its log", name, a.Acceptor)
 			}
 		}

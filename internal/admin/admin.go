@@ -42,12 +42,15 @@ type Status struct {
 	Version     string `json:"version"` // as `keelwright version` prints it
 	Commit      string `json:"commit,omitempty"`
 	Incarnation string `json:"boot"`
-	Serving     bool   `json:"serving"` // it can take new transactions
+	Serving     bool   `json:"serving"` // it can decide, and takes new transactions if its group is active
 	// Disk is "ok", "waiting for its peers", "lost earlier state", "lost recent writes", or the failure.
 	Disk     string    `json:"disk"`
 	Epoch    string    `json:"epoch"` // where its clients mint ids now
 	Peers    []Peer    `json:"peers"`
 	Services []Service `json:"services"`
+
+	// Groups are those that it knows of. The API has a path of its own for them.
+	Groups Groups `json:"-"`
 
 	// OverTCP counts the sessions that are on TCP, by the holder of their credential.
 	OverTCP map[string]int `json:"over_tcp,omitempty"`

@@ -53,7 +53,10 @@ func (c *collector) Collect(ch chan<- prometheus.Metric) {
 }
 
 func (o output) health(s admin.Status) {
-	o.gauge("serving", "1 while it takes new transactions.", bit(s.Serving))
+	o.gauge("serving", "1 while it can decide. It takes new transactions if its group is also active.", bit(s.Serving))
+	for _, g := range s.Groups {
+		o.gauge("group_stage", "The stage of each group that it knows of: 0 is joining, 1 active, 2 retiring and 3 retired.", float64(g.Stage), "of", fmt.Sprint(g.ID))
+	}
 	o.gauge("disk_working", "1 while its disk takes writes.", bit(diskWorks(s)))
 	spare := math.NaN()
 	if s.SpareBytes != nil {

@@ -19,7 +19,7 @@ const referenceIntroduction = "# Metrics\n\n" +
 	"[Monitoring](../guides/operating.md#monitoring) says which to watch.\n\n"
 
 func TestReferenceOfMetrics(t *testing.T) {
-	status := admin.Status{Peers: []admin.Peer{{}}, Services: []admin.Service{{Name: "yard"}}}
+	status := admin.Status{Groups: admin.Groups{{}}, Peers: []admin.Peer{{}}, Services: []admin.Service{{Name: "yard"}}}
 	source := func(context.Context) (admin.Status, error) { return status, nil }
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(&collector{latest: &snapshot{src: source}, named: map[string]bool{}})
@@ -45,6 +45,7 @@ func TestReferenceOfMetrics(t *testing.T) {
 		}
 		page += generated.Row("`"+family.GetName()+"`", strings.ToLower(family.GetType().String()), strings.Join(names, ", "), family.GetHelp())
 	}
+	values["`of`"] = []string{"the number of a group"}
 	values["`peer`"], values["`participant`"] = []string{"the id of an acceptor"}, []string{"the name of a service, `(other)` beyond the first 128, or `(none)`"}
 	page += "\n" + generated.Header("label", "values")
 	for _, name := range slices.Sorted(maps.Keys(values)) {
