@@ -41,7 +41,7 @@ func (i *issuance) renew(ca *issuer.CA, bundle []byte, newKeys bool, end time.Ti
 			}
 		}
 		files := ca.Issue(uri, i.keys[uri], func(c *x509.Certificate) { c.NotAfter = end })
-		if files["ca.crt"] = bundle; !strings.Contains(uri, "/admin/") {
+		if files["ca.crt"] = bundle; !strings.Contains(uri, "/admin/") || strings.HasSuffix(uri, "console") {
 			connected = append(connected, pki.KeyOf(must(pki.ParseCertificates(files["tls.crt"]))[0]))
 		}
 		return files
