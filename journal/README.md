@@ -59,6 +59,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [The size of a move](the-size-of-a-move.md): Why a busy store moved one slot at a time.
 - [search-of-four-fixes](search-of-four-fixes.md): What the last fixes for shards and counters broke.
 - [seeded-shards](seeded-shards.md): An update before a store knows that it is a shard.
+- [checked-moves](checked-moves.md): Which rows a move or a repair may delete.
 - [awaiting-shards](awaiting-shards.md): How `Await` learns which shards took part.
 - [steps](steps.md): Services do the work first, and an ordinary transaction then prepares it.
 - [splitting-the-core](splitting-the-core.md): The core is divided by what a mistake would cost.

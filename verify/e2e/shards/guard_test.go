@@ -129,7 +129,7 @@ func TestTheFenceReadsItsOwnSlotWhateverTheConnectionsCollation(t *testing.T) {
 	newBranch := onServer(localdb.MariaDB)
 	b := newBank(t, func(t *testing.T) branch {
 		b := newBranch(t).(sqlBranch)
-		b.dsn += map[bool]string{false: "?", true: "&"}[strings.Contains(b.dsn, "?")] + "collation_connection=utf8_unicode_ci"
+		b.dsn = strings.Replace(b.dsn, "interpolateParams=true", "collation_connection=utf8_unicode_ci", 1)
 		return b
 	}).split(2)
 	// A last byte of 0xff is no text, and would become that of the slot 0x33f.
