@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
@@ -307,6 +308,14 @@ func TestP4HoldsOnVeryLongLinksWhenACoordinatorDies(t *testing.T) {
 		}
 	})
 	t.Run("at 700 ms", func(t *testing.T) { loseCoordinatorAmongHungHandlers(t, 700*ms, 3*time.Second, settleTime) })
+	t.Run("at 900 ms", func(t *testing.T) {
+		knownbug.Fails(t, "time-18")
+		for seed := uint64(1); seed <= 8; seed++ {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				restartCoordinatorAmongHungHandlers(t, seed, 900*ms, 3*time.Second, 5*time.Second, time.Hour, settleTime)
+			})
+		}
+	})
 }
 
 // It takes over three seconds to suspect the dead coordinator here. A ballot that needs its answer adds three more.
@@ -360,6 +369,10 @@ func TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices(t *testing
 	t.Run("control, at 80 ms", func(t *testing.T) { play(t, 80*ms, ms, false) })
 	t.Run("at 300 ms", func(t *testing.T) { play(t, 300*ms, ms, false) })
 	t.Run("at 80 ms, with syncs that all take 600 ms", func(t *testing.T) { play(t, 80*ms, 1200*ms, true) })
+	t.Run("at 80 ms, with slow stores", func(t *testing.T) {
+		knownbug.MayFail(t, "check-40") // in a few seeds of a hundred, one answer of a store takes over two seconds
+		play(t, 80*ms, 600*ms, false)
+	})
 }
 
 // One of three acceptors is away, so the services stand in for it. A few prepares hang, and nobody is cut off.
@@ -390,6 +403,14 @@ func TestP4HoldsWhenAHandlerHangsAndSlowStoresStandIn(t *testing.T) {
 	t.Run("control, with quick stores", func(t *testing.T) { play(t, 3, ms, false, 4) })
 	t.Run("with syncs that all take 1200 ms", func(t *testing.T) { play(t, 3, 2400*ms, true, 4) })
 	t.Run("in a group of four, with syncs that vary widely about 600 ms", func(t *testing.T) { play(t, 4, 1200*ms, false, 16) })
+	t.Run("with a sync time of 600 ms", func(t *testing.T) {
+		knownbug.MayFail(t, "check-40")
+		play(t, 3, 600*ms, false, 4)
+	})
+	t.Run("with a sync time of 1200 ms", func(t *testing.T) {
+		knownbug.Fails(t, "check-40")
+		play(t, 3, 1200*ms, false, 16)
+	})
 }
 
 // A few handlers take two seconds. The coordinator and the client die at every age of such a transaction in turn.
@@ -500,6 +521,18 @@ func TestAGroupOnSlowDisksCatchesUpInFiveSeconds(t *testing.T) {
 // For eight seconds, three times as many are submitted as the acceptors can decide.
 func TestSavedTransactionsAreAnsweredInTimeUnderOverload(t *testing.T) {
 	t.Parallel()
+	t.Run("saved, within five seconds", func(t *testing.T) {
+		knownbug.Fails(t, "time-14")
+		playAsDeployed(t, func(p *plan) { p.savedFirst = true }, func(w *world) {
+			starve(w.acceptors, 150)
+			stop := w.now + 8*time.Second
+			demandP4(t, w, w.now, stop+15*time.Second, func() {
+				if w.now < stop {
+					w.burst(20)
+				}
+			})
+		})
+	})
 	for _, saved := range []bool{false, true} {
 		t.Run(fmt.Sprint("saved=", saved), func(t *testing.T) {
 			limit := settleTime

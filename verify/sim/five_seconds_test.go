@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/storage/wal"
@@ -169,4 +170,15 @@ func lookUpBehindALostDisk(w *world, epoch protocol.Epoch) {
 	back()
 	c := w.clients[0]
 	c.do(func() { c.lookUp(tx) })
+}
+
+// TestTheListedWaitsEndWhenTheAcceptorReturns is the control.
+func TestALookupIsAnsweredInTimeThoughTheOnlyDiskInReachThatKnewOfItIsLost(t *testing.T) {
+	knownbug.Fails(t, "record-8")
+	playAsDeployed(t, unadjusted, func(w *world) {
+		lookUpBehindALostDisk(w, w.clients[0].epochs[0])
+		if w.runFor(6 * time.Second); len(w.clients[0].calls) > 0 {
+			t.Error("a majority and every service have talked for five seconds, and the lookup still waits")
+		}
+	})
 }
