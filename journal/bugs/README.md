@@ -65,7 +65,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [part-13](part-13-new-work-went-to-a-replica-with-no-database.md) | New transactions went to a replica that had lost its database | fixed |
 | [part-18](part-18-stuck-parts-were-in-no-metric.md) | A part that a store could not finish, or had lost, was in no metric | fixed |
 | [part-23](part-23-slow-queued-statements-missed-the-floor.md) | Slow queued statements could hold a part long after the floor had passed it | fixed |
-| [part-28](part-28-a-slow-store-never-judged-the-marks.md) | Replicas of a slow and busy store let no other in, and found no copy | fixed |
+| [part-28](part-28-a-slow-store-never-judged-the-marks.md) | Replicas of a slow and busy store let no other in, and found no copy | open |
 | [part-29](part-29-many-replicas-stalled-the-acceptors.md) | A service with many replicas stalled the acceptors | fixed |
 | [part-33](part-33-a-verdict-believed-on-an-old-count.md) | A newcomer believed its voucher by an old count | fixed |
 | [part-34](part-34-a-fork-hidden-by-stalled-replicas.md) | Replicas that could not read their store hid a fork between two others | fixed |
@@ -516,3 +516,100 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [check-53](check-53-the-identity-waited-for-maintenance.md) | In MariaDB, a dead replica's locks outlasted five seconds while the store's tables were optimized | fixed |
 | [check-200](check-200-steps-were-checked-in-square-time.md) | The lab's check of steps took time that grew with the square of the bookings | fixed |
 | [check-201](check-201-a-stall-derailed-the-kill-steps.md) | A stall derailed the test that kills at each step | fixed |
+| [case-1004](case-1004-stuck-events-stopped-the-outbox.md) | Stuck events of 4 MiB in all stopped the whole outbox | fixed |
+| [case-1005](case-1005-one-silent-event.md) | One event that the broker did not answer slowed every other topic | fixed |
+| [case-1006](case-1006-a-relay-with-the-pools-settings.md) | With `sql_safe_updates`, or with `autocommit` off, the relay published nothing | fixed |
+| [case-1009](case-1009-a-limit-on-rows-reordered-events.md) | With a small `sql_select_limit`, a key's events were published out of order | fixed |
+| [core-1001](core-1001-a-neighbours-floor-hid-a-loss.md) | Another service's floor hid a lost commit | fixed |
+| [core-1002](core-1002-a-neighbour-dropped-keys.md) | Keys were dropped at another service's retention | fixed |
+| [core-1003](core-1003-exec-refuses-the-largest-payload.md) | `Exec` refuses a payload of `MaxPayloadBytes` | open |
+| [guard-1001](guard-1001-an-abstract-socket-admitted-everybody.md) | With an abstract socket, every user of the machine could act as the agent's client | fixed |
+| [guard-1002](guard-1002-a-misspelt-field-was-dropped.md) | The agent's JSON API dropped a misspelt field, and committed an empty payload | fixed |
+| [guard-1003](guard-1003-a-service-restarted-without-its-volume.md) | A service that restarted without its volume got work | fixed |
+| [guard-1004](guard-1004-a-renewed-root-was-not-heeded.md) | After a root was renewed, a service refused a known caller's tickets | fixed |
+| [guard-1005](guard-1005-the-agent-logged-a-cut-line.md) | The agent logged the start of a payload when an application was killed | fixed |
+| [guard-1006](guard-1006-a-keyless-profile-could-not-be-updated.md) | After a rotation of the CA, `pem-profile` could not update an acceptor's profile | fixed |
+| [guard-1007](guard-1007-copies-escaped-the-agents-bound.md) | The agent's bound on memory did not count copies | fixed |
+| [guard-1008](guard-1008-an-expired-ca-stopped-revocations.md) | If the old CA expired in mid-rotation, `revoke` and `rotate-ca` failed for good | fixed |
+| [guard-1009](guard-1009-a-revoked-acceptor-invented-a-generation.md) | A revoked acceptor with an external certificate came back under a generation of its own | fixed |
+| [guard-1010](guard-1010-commands-believed-a-revoked-acceptor.md) | The console and the commands never learned of a revocation | fixed |
+| [lang-1005](lang-1005-a-key-read-as-escaped-text.md) | With `bytea_output = escape`, each repeat of a committed key was *unknown* | fixed |
+| [lang-1006](lang-1006-a-loan-of-another-role-kept-its-locks.md) | A killed replica's statement kept its locks if the pool had another role than the agent | fixed |
+| [lang-2001](lang-2001-a-failed-commit-undid-earlier-work.md) | A failed inner `COMMIT` undid the handler's earlier transactions, and the rest committed | fixed |
+| [lang-2004](lang-2004-a-role-that-the-agent-lacks.md) | A handler's `SET LOCAL ROLE` made a committed part that its agent could not apply | fixed |
+| [lang-2007](lang-2007-an-event-that-the-standby-lacked.md) | The relay published events that the standby lacked | fixed |
+| [limit-2](limit-2-any-service-could-call-an-agent.md) | With the cluster's CA for its callers, any service could act as an agent's client | fixed |
+| [limit-3](limit-3-a-restart-forgot-revocations.md) | A restarted service or client believes revoked acceptors | open |
+| [limit-4](limit-4-a-ledger-reused-its-indexes.md) | After a restore, a ledger's consumer skipped new entries | fixed |
+| [limit-9](limit-9-an-adjustment-erased-a-reservation.md) | After `keelwright.adjusting`, a value that was written back erased a held reservation | fixed |
+| [limit-12](limit-12-a-short-restore-went-unnoticed.md) | A short restore under a running service went unnoticed | fixed |
+| [limit-14](limit-14-another-request-under-a-used-key.md) | A different request under a used key succeeded, and nothing of it was applied | fixed |
+| [limit-15](limit-15-a-used-ticket-at-another-replica.md) | A used ticket runs its handler again at another replica | open |
+| [limit-16](limit-16-the-old-machine-kept-its-key.md) | After `rejoin` on a new machine, the old one still counted towards a majority | fixed |
+| [limit-19](limit-19-a-word-in-advance.md) | A generation that was set in advance accepted a stale store | fixed |
+| [limit-20](limit-20-an-error-took-a-payload-to-the-acceptors.md) | A database's error took a payload to every admin, and to every acceptor's disk | fixed |
+| [limit-21](limit-21-a-change-of-stores-could-free-keys.md) | A change of stores could leave the keys behind | fixed |
+| [limit-28](limit-28-256-refused-events.md) | 256 refused events of one key stopped the whole outbox | fixed |
+| [limit-31](limit-31-pending-misses-a-forgotten-part.md) | `pending` does not list a part of which no disk knows | open |
+| [limit-32](limit-32-a-hung-command-held-a-pause.md) | A command that hung under `pause` stopped its services for ever | fixed |
+| [loose-8](loose-8-a-test-demanded-early-work.md) | A test demanded that a store work before its check | fixed |
+| [loose-19](loose-19-a-test-was-fitted-to-the-board.md) | A test of the boards was changed to fit the code | fixed |
+| [open-1](open-1-one-group-admitted-a-store.md) | One group admitted a store for all | fixed |
+| [open-2](open-2-old-marks-displaced-the-latest.md) | A returning acceptor's old marks displaced the latest | fixed |
+| [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | fixed |
+| [open-13](open-13-a-lost-part-that-one-acceptor-knows.md) | A store works without a lost part that only an absent acceptor knows | open |
+| [open-14](open-14-a-late-repeat-and-a-plain-store.md) | A late repeat gets an error from a store that keeps no results | open |
+| [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | open |
+| [open-43](open-43-three-misleading-errors.md) | A closed client says that a transaction which it never sent may have committed | open |
+| [ops-1002](ops-1002-a-half-started-group-stays.md) | A mistyped `add` of which one machine has started cannot be undone | open |
+| [ops-1003](ops-1003-a-cancelled-machine-joined.md) | `add --cancel` left the group's keys valid, and a cancelled machine joined for good | fixed |
+| [ops-1004](ops-1004-status-passed-with-no-active-group.md) | `status` exited with 0 while every transaction was refused | fixed |
+| [ops-1005](ops-1005-a-consoles-key-seemed-unused.md) | `revoke --replaced` shut out a running console | fixed |
+| [ops-1006](ops-1006-a-word-worked-for-another-service.md) | A used generation gave another service's name to the wrong store | fixed |
+| [ops-2004](ops-2004-a-dump-lacked-a-held-commit.md) | A logical dump that lacked a committed part was served | fixed |
+| [ops-2006](ops-2006-a-replica-outlived-a-move.md) | A replica went on for the old cluster after its store had moved | fixed |
+| [ops-2009](ops-2009-force-took-a-false-flag-for-an-abort.md) | `force ID --abort=false` forced an abort | fixed |
+| [ops-2010](ops-2010-a-rotated-service-was-forgotten.md) | After a rotation, a service that was down was forgotten | fixed |
+| [outside-1001](outside-1001-an-event-that-was-never-stored.md) | The relay deleted events that a full stream had refused | fixed |
+| [outside-1002](outside-1002-the-pool-was-on-the-standby.md) | After a failover, the application's pool was on the standby | fixed |
+| [outside-1003](outside-1003-a-period-within-a-claim.md) | A temporal foreign key let a part commit on another's claim | fixed |
+| [outside-1004](outside-1004-nothing-pruned-beside-a-publication.md) | Beside a publication of all tables, the PostgreSQL stores pruned nothing | fixed |
+| [outside-1005](outside-1005-an-issuers-clock-was-ahead.md) | A certificate from a clock that was ahead failed every joined call | fixed |
+| [outside-1006](outside-1006-no-alert-for-a-whole-group.md) | No alert fired when a whole group was down | fixed |
+| [outside-1009](outside-1009-small-events-were-too-large.md) | Kafka refused small events as too large, since they were sent as one batch | fixed |
+| [outside-1010](outside-1010-only-a-names-first-address.md) | Only the first address of an acceptor's name is dialled | open |
+| [outside-1011](outside-1011-a-cut-off-leader-lost-an-event.md) | An event was lost when the leader of its stream was cut off | fixed |
+| [outside-1012](outside-1012-no-cache-of-descriptions.md) | With pgx's `description_cache_capacity=0`, the service never served | fixed |
+| [part-1101](part-1101-a-waiting-backup-displaces-its-original.md) | A backup that waits for its check displaces its original | open |
+| [part-1102](part-1102-updates-before-the-word-reuse-indexes.md) | Updates between a restore and its word reuse indexes of the ledger | open |
+| [read-1](read-1-one-caller-withdraws-all.md) | One caller that gave up on a survey withdrew everybody's question | fixed |
+| [read-2](read-2-two-copies-beside-two-groups.md) | Two copies of a store each worked beside one group | fixed |
+| [read-3](read-3-a-doubt-timed-out.md) | A store that was known to lack a voted part worked after two seconds | fixed |
+| [read-4](read-4-a-silent-check-of-identity.md) | A failover during the check of identity kept locks for ten seconds | fixed |
+| [read-5](read-5-an-unchecked-group-got-vetoes.md) | A store could veto a lost part for a group that had not checked it | fixed |
+| [record-1001](record-1001-exec-refuses-the-largest-payload.md) | `Exec` refuses a payload of `MaxPayloadBytes` | open |
+| [record-1002](record-1002-half-of-a-transfer-commits.md) | A split service commits one step though another was declined | fixed |
+| [record-1003](record-1003-a-mistake-made-a-key-look-free.md) | A keyed `Run` said that a committed key was free | fixed |
+| [record-1005](record-1005-one-group-let-a-backup-work.md) | With two groups, a restored store took work unasked | fixed |
+| [record-1006](record-1006-a-second-word-for-one-loss.md) | A restored service stopped again when a group returned | fixed |
+| [record-1007](record-1007-a-restart-waits-for-every-group.md) | While one group is down, a service that restarts takes no work | open |
+| [record-1008](record-1008-an-update-left-no-mark.md) | A backup that lacked any number of updates was served | fixed |
+| [record-2002](record-2002-a-key-uses-up-a-step.md) | With a key at the same service, `Run` allows only 255 steps | open |
+| [record-2003](record-2003-floors-slow-the-review.md) | Floors that have not risen slow the release of a dead replica's locks | open |
+| [record-2004](record-2004-a-neighbour-finished-a-reservation.md) | One service finished another's reservations with its own SQL and settings | fixed |
+| [record-2005](record-2005-two-programs-took-one-key.md) | Two programs in one schema both committed the same key | fixed |
+| [record-2006](record-2006-a-silent-store-delays-a-stop.md) | A stopping `Serve` takes ten seconds if its database is silent and a step is open | open |
+| [seeds-1](seeds-1-a-seed-served-a-backup.md) | Seed 23071000690 served a backup | fixed |
+| [shard-1005](shard-1005-a-second-step-is-declined.md) | After `shard add`, a second step is declined and the first still commits | fixed |
+| [sql-1001](sql-1001-mariadb-replays-stale-redo.md) | After a crash, MariaDB can replay stale redo records and damage committed data | open |
+| [sql-1011](sql-1011-a-commit-vanished-with-a-claim.md) | A committed `Custom` vanished with a row that another part had only claimed | fixed |
+| [sql-1012](sql-1012-an-abort-deleted-committed-rows.md) | A claim's abort deleted rows that the application had committed, or was never applied | fixed |
+| [sql-1013](sql-1013-a-mistake-made-a-key-look-free.md) | `Run` gave an error that means "the key is free" for a key that had committed | fixed |
+| [sql-1015](sql-1015-an-answer-changed-after-its-receipts.md) | A caller believed a receipt whatever the answer said | fixed |
+| [sql-1016](sql-1016-a-requests-context-passed-in-run.md) | An open `sql.Tx` and `Commit` took a request's context in the middle of `Run` | fixed |
+| [sql-1019](sql-1019-a-setting-reached-other-parts.md) | One part's setting reached the other parts of its batch | fixed |
+| [stress-1002](stress-1002-a-missing-table-was-not-called-damage.md) | A missing or short table gave an error other than `ErrDamaged` | fixed |
+| [user-1001](user-1001-a-misspelt-field-was-dropped.md) | The agent's JSON API dropped a misspelt field | fixed |
+| [user-1002](user-1002-zones-that-differ-in-case.md) | `@east` and `@East` counted as two zones | fixed |
+| [user-1003](user-1003-a-space-became-part-of-an-address.md) | A space after a comma in `--acceptors` became part of the address | fixed |
+| [user-1004](user-1004-a-key-in-another-case-replaced-the-first.md) | A TOML key that was repeated in another case replaced the first | fixed |
