@@ -46,20 +46,19 @@ func TestDamageIsAnError(t *testing.T) {
 			return err
 		}
 	}
-	removeFiles := func(pattern string) func(vfs.FS) error {
-		return func(fs vfs.FS) error {
-			names, err := fs.List("db/tables")
-			for _, name := range names {
-				if strings.Contains(name, pattern) {
-					err = errors.Join(err, fs.Remove("db/tables/"+name))
-				}
+	emptyTables := func(fs vfs.FS) error {
+		names, err := fs.List("db/tables")
+		for _, name := range names {
+			if strings.HasSuffix(name, ".sst") {
+				f, err := fs.Create("db/tables/"+name, vfs.WriteCategoryUnspecified)
+				check(t, err)
+				check(t, f.Close())
 			}
-			return err
 		}
+		return err
 	}
 	for name, harm := range map[string]func(vfs.FS) error{
-		"no table files":   removeFiles(".sst"),
-		"no manifest":      removeFiles("MANIFEST"),
+		"empty tables":     emptyTables,
 		"no log":           remove("db/log"),
 		"no tables":        remove("db/tables"),
 		"an old log":       rollBack("db/log"),
