@@ -71,10 +71,10 @@ var ways = []struct {
 		}
 		return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
 	}},
-	{name: "joined as separate statements", limit: sqltest.Cost{Statements: 20, RoundTrips: 6, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined as separate statements", probes: 5, limit: sqltest.Cost{Statements: 21, RoundTrips: 7, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
-	{name: "joined, and reading its writes", options: []keelwright.TxOption{keelwright.ReadYourWrites()}, limit: sqltest.Cost{Statements: 33, RoundTrips: 8, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined, and reading its writes", options: []keelwright.TxOption{keelwright.ReadYourWrites()}, probes: 5, limit: sqltest.Cost{Statements: 34, RoundTrips: 9, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
 	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 33, RoundTrips: 11, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
