@@ -42,6 +42,8 @@ type code struct {
 	reachesSetter, reachesBuilder, reachesSession, reachesUnread func(sql string) bool
 	// reachesAdvisory is the same test for code that names an advisory lock.
 	reachesAdvisory func(sql string) bool
+	// reachesBuiltReader is the same for code that reads a setting whose name it builds.
+	reachesBuiltReader func(sql string) bool
 	// reachesLocal has the same test for each setting that the code may make locally.
 	reachesLocal map[string]func(sql string) bool
 }
@@ -171,7 +173,7 @@ func (s *Store) readCode() (*code, error) {
 	var b pgx.Batch
 	var name, text, tree, writer string
 	var isSettable, matters bool
-	var setters, builders, forSession, unread, advisory []string
+	var setters, builders, forSession, unread, advisory, builtReaders []string
 	texts, localSetters := map[string]string{}, map[string][]string{}
 	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
 	b.Queue(`SELECT ` + isDeferring).QueryRow(func(row pgx.Row) error { return row.Scan(&c.deferring) })
@@ -203,7 +205,9 @@ func (s *Store) readCode() (*code, error) {
 		if c.watched = append(c.watched, c.unseen(c.watched, names)...); builds {
 			builders = append(builders, name)
 		}
-		c.readsBuilt = c.readsBuilt || readsBuiltName(text, nil)
+		if readsBuiltName(text, nil) {
+			c.readsBuilt, builtReaders = true, append(builtReaders, name)
+		}
 		c.constraining = c.constraining || setsConstraints(text)
 		texts[name] += " " + text + " " + writer
 		return nil
@@ -225,7 +229,7 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + strings.Join(targets, " ")
 	}
 	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
-	c.reachesAdvisory = reaches(advisory, texts)
+	c.reachesAdvisory, c.reachesBuiltReader = reaches(advisory, texts), reaches(builtReaders, texts)
 	c.reachesLocal = map[string]func(string) bool{}
 	for setting, names := range localSetters {
 		test := sync.OnceValue(func() func(string) bool { return reaches(names, texts) }) // most are never needed

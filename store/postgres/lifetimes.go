@@ -26,10 +26,11 @@ var errUnreadCode = errors.New("postgres: earlier statements have made a local s
 type lifetimes struct {
 	statements []string
 
-	local   []string // the settings that it may have made locally
-	session bool     // it has made one for the session, itself or in code that it names
-	unread  bool     // it has run code that cannot be read
-	sets    bool     // it has used SET LOCAL or set_config, itself or in code that it names
+	local         []string // the settings that it may have made locally
+	session       bool     // it has made one for the session, itself or in code that it names
+	unread        bool     // it has run code that cannot be read
+	unreadEarlier bool     // and has done so in an earlier database transaction
+	sets          bool     // it has used SET LOCAL or set_config, itself or in code that it names
 }
 
 // obstacle says why no further database transaction may begin, if the work may have made settings of both kinds.
@@ -46,10 +47,10 @@ func (l lifetimes) obstacle() error {
 // errNewCode is a conflict, since the next try will know of the code.
 var errNewCode = fmt.Errorf("%w: the transaction has used a routine, a view or a trigger that was changed just now, and may have lost a setting", keelwright.ErrConflict)
 
-// checkCode is for work that may have had a setting put back, on the word of a reading that is older than its statements.
+// checkCode is for work that has had a setting put back, or has not, on the word of a reading that is older than its statements.
 func (w *work) checkCode(ctx context.Context) error {
 	now, err := w.store.codeSince(ctx, time.Now())
-	if err == nil && now.changedFor(w.shown.statements, w.code) {
+	if err == nil && now.changedFor(w.shown.statements, w.code) && (w.doubtful || slices.ContainsFunc(w.shown.statements, now.reachesSetter)) {
 		return errNewCode
 	}
 	return err
@@ -76,6 +77,14 @@ func (c *code) runsUnread(sql string) bool {
 		return buildsSQL(sql) || sqlwork.Mentions(sql, "language") && !sqlwork.Mentions(sql, "plpgsql")
 	}
 	return slices.ContainsFunc(sqlwork.Postgres.Scan(sql), func(token string) bool { return !strings.HasPrefix(token, "'") && buildsSQL(token) })
+}
+
+var errUnnamedSetting = errors.New("postgres: the statement reads a setting whose name it builds, itself or in code that it leads to. " +
+	"An earlier database transaction has run code that the store cannot read, which may have made that setting, so its value could be wrong: spell the name out")
+
+// readsUnnamed reports whether a statement may read a setting that the store cannot name, and so can neither check nor put back.
+func (c *code) readsUnnamed(sql string, args []any) bool {
+	return c.reachesBuiltReader(sql) || readsBuiltName(sql, args)
 }
 
 // mayPutBack takes a setting that one of the work's database transactions has left changed.

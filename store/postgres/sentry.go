@@ -16,20 +16,24 @@ type sentry struct {
 	pool    *sql.DB
 	seen    []string
 	checked string // the version of the code whose settings it has found unchanged, or "" if it has to ask
+
+	unjudged  map[string]bool // plain statements that it has yet to compare with the code
+	ranUnread bool            // one may have made a setting that no text names
 }
 
-// A setting with no name in any text cannot be asked about. A larger pool might have given another session anyway.
+// A setting with no name in any text cannot be asked about. A larger pool is refused only after code that could have made one.
 var errOnlySession = errors.New("postgres: this pool has one session, which has run statements outside the Keelwright transaction, and the statement or the database's code " +
 	"reads a setting whose name it builds. The transaction's work has another session, which could lack that: spell the name out, or allow the pool more connections")
 
 // note keeps the names of settings. It has only so much room, since a statement's data may look the same.
-func (s *sentry) note(statement string, args []driver.NamedValue) {
-	names, _ := settingsIn(statement, valuesIn(args))
+func (s *sentry) note(statement string, args []driver.NamedValue) (buildsName bool) {
+	names, buildsName := settingsIn(statement, valuesIn(args))
 	for _, name := range names {
 		if len(s.seen) < maxWatched && !slices.Contains(s.seen, name) {
 			s.seen, s.checked = append(s.seen, name), ""
 		}
 	}
+	return buildsName
 }
 
 func valuesIn(args []driver.NamedValue) []any {
@@ -40,10 +44,35 @@ func valuesIn(args []driver.NamedValue) []any {
 	return values
 }
 
-func (s *sentry) BeforePlain(_ context.Context, _ sqlwork.Ask, statement string, args []driver.NamedValue) error {
-	s.note(statement, args)
+func (s *sentry) BeforePlain(ctx context.Context, _ sqlwork.Ask, statement string, args []driver.NamedValue) error {
+	s.ranUnread = s.note(statement, args) || s.ranUnread
 	s.checked = ""
+	if len(s.unjudged) == maxUnjudged {
+		code := s.store.codes.latest.Load() // a plain statement should not wait for a newer one
+		if code == nil {
+			code, _ = s.store.code(ctx) // nor fail for want of one
+		}
+		s.judge(code)
+	}
+	if s.unjudged == nil {
+		s.unjudged = map[string]bool{}
+	}
+	s.unjudged[statement] = true
 	return nil
+}
+
+const maxUnjudged = 64
+
+// judge takes a reading of the code, or nil if there has been none.
+func (s *sentry) judge(c *code) {
+	for statement := range s.unjudged {
+		s.ranUnread = s.ranUnread || c == nil || c.reachesBuilder(statement) || c.reachesUnread(statement) || buildsSQL(statement) && isDo(statement)
+	}
+	clear(s.unjudged)
+}
+
+func isDo(statement string) bool {
+	return slices.ContainsFunc(sqlwork.Postgres.Beginnings(statement), func(t sqlwork.Tokens) bool { return t.At(0) == "do" })
 }
 
 func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.Session, statement string, args []driver.NamedValue) (string, error) {
@@ -51,9 +80,13 @@ func (s *sentry) BeforeJoined(ctx context.Context, ask sqlwork.Ask, _ *sqlwork.S
 		s.seen = nil
 	}
 	code, err := s.store.code(ctx)
-	switch s.note(statement, args); {
-	case err != nil:
+	if err != nil {
 		return "", err
+	}
+	s.judge(code)
+	switch s.note(statement, args); {
+	case s.ranUnread && code.readsUnnamed(statement, valuesIn(args)):
+		return "", errUnnamedSetting
 	case s.pool.Stats().MaxOpenConnections == 1 && (code.readsBuilt || readsBuiltName(statement, valuesIn(args))):
 		return "", errOnlySession
 	case s.checked == code.version:

@@ -132,6 +132,11 @@ func (w *work) hold(ctx context.Context, req keelwright.Request) error {
 		return err
 	}
 	w.waiter.session = session{pid: w.backend.pid, xid: w.xid} // the store waits on purpose in the transactions that follow this one
+	if w.crossed {
+		if err := w.checkCode(ctx); err != nil {
+			return err
+		}
+	}
 	p := w.preparation(req.Part, w.store.name(req))
 	if w.doubtful && w.crossed || strings.HasSuffix(p.name, rosterInTable) {
 		return w.holdChecked(ctx, p, req.Roster)
