@@ -1,6 +1,6 @@
 # check-22. In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held
 
-**Fixed.** It broke T12 and P4. Nothing was lost.
+**Open.** A part that needs a `Recover` still waits for a migration that has locked the register. The rest is fixed. It broke T12 and P4. Nothing was lost.
 
 **How it showed.** In the audit's `joined-schema` (seed 3646808143), every table was given `VACUUM FULL` at once, and a replica was killed. Its parts stayed held for 33 s, until the audit cancelled the maintenance. The other replica had learned their outcomes after two seconds.
 
@@ -13,6 +13,6 @@ A part that needs a `Recover` to be decided waits for such a migration, since it
 
 The reservation store has no such bug: a part that it holds is a row, and keeps no table locked.
 
-**Tests.** `TestAPartIsFinishedWhileOthersWaitForMaintenanceToo`, `TestAPartIsRecoveredWhileTheRegisterIsMaintainedToo` and `TestAPartIsFinishedWhileOneMigrationLocksSeveralTables` (`store/postgres`).
+**Tests.** `TestAPartIsFinishedWhileOthersWaitForMaintenanceToo`, `TestAPartIsRecoveredWhileTheRegisterIsMaintainedToo` and `TestAPartIsFinishedWhileOneMigrationLocksSeveralTables` (`store/postgres`). `TestAPartIsRecoveredWhateverTablesAMigrationLocks` has a case that is expected to fail.
 
 **Cost.** One more statement in each inspection's round trip. A store with fewer than four connections for handlers may open four for outcomes.

@@ -1,6 +1,6 @@
 # record-2005. Two programs in one schema both committed the same key
 
-**Fixed,** but for a false "sold out", which is now part of sql-1017.
+**Fixed.** Its false "sold out" was fixed with [sql-1017](sql-1017-sold-out-of-what-a-custom-held.md).
 
 **Found by** the outside search that checks a record of clients' requests.
 

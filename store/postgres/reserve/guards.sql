@@ -65,6 +65,16 @@ BEGIN
 		END IF;
 		{{- else}}
 		IF current_setting('keelwright.batch_of', true) <> '' THEN -- no part can come between a batch's read and its write
+			IF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} < OLD.{{.Column}} AND current_setting('keelwright.step', true) = 'reserve'
+				AND current_setting('keelwright.locked', true) <> '' -- an earlier release's takes do not say that they are
+				AND (pg_trigger_depth() > 1 OR current_setting('keelwright.taking', true) IS DISTINCT FROM {{literal .Label}}) THEN
+				IF current_setting('keelwright.part') = 'several' THEN
+					RAISE lock_not_available;
+				END IF;
+				INSERT INTO keelwright_locks (key, part) SELECT {{template "key of lowering" .}}, h.part
+				FROM (SELECT decode(current_setting('keelwright.part'), 'hex')) AS h (part), (SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
+				WHERE {{literal .Table}}::regclass IS NOT NULL ON CONFLICT DO NOTHING;
+			END IF;
 			RETURN NULL;
 		ELSIF current_setting('keelwright.difference', true) <> '' THEN
 			IF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}} AND (NEW.{{.Column}}::numeric - OLD.{{.Column}}

@@ -98,3 +98,36 @@ func TestNoPartTakesTheKeyOfAHeldInsertThatItsProgramHasNotDeclared(t *testing.T
 		})
 	}
 }
+
+// Quay 1 has room for one, which the first part holds. Quay 2 has none.
+func TestNothingIsSoldOutThatAPartOnlyHolds(t *testing.T) {
+	const lower = `UPDATE quays SET n = n - 1 WHERE id = 1`
+	book := &reserve.Custom{Name: "book", Reserve: lower, Cancel: `UPDATE quays SET n = n + 1 WHERE id = 1`}
+	claims, byCode := &reserve.Unique{Table: "tickets", Key: []string{"id"}}, &reserve.Counter{Table: "quays", Column: "n", Key: []string{"code"}}
+	for name, c := range map[string]struct {
+		declared reserve.Option
+		use      func(*reserve.Hold, string)
+	}{
+		"a custom statement":        {book, func(hold *reserve.Hold, _ string) { hold.Run(book) }},
+		"a trigger":                 {claims, func(hold *reserve.Hold, _ string) { hold.Claim(claims, 1) }},
+		"another program's counter": {byCode, func(hold *reserve.Hold, _ string) { hold.Take(byCode, 1, 1) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(quayTable, `ALTER TABLE quays ADD code serial UNIQUE; INSERT INTO quays VALUES (1, 1), (2, 0); CREATE TABLE tickets (id int PRIMARY KEY);
+				CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN `+lower+`; RETURN NULL; END';
+				CREATE TRIGGER take AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION take()`)
+			taker := *h
+			taker.serve(func(hold *reserve.Hold, id string) { hold.Take(quayRoom, 1, id) }, quayRoom)
+			h.serve(c.use, c.declared)
+			h.ok(h.send(1, ""))
+			h.want(taker.send(2, "1"), keelwright.ErrConflict, "held by others")
+			if c.declared != byCode { // whose rows the taker cannot tell
+				h.want(taker.send(3, "2"), keelwright.ErrDeclined, "sold out")
+			}
+			h.ok(h.commit(1))
+			h.want(taker.send(4, "1"), keelwright.ErrDeclined, "sold out")
+			h.wantNumber(`SELECT count(*) FROM keelwright_locks`, 0)
+		})
+	}
+}
