@@ -572,6 +572,9 @@ func TestAJoinedCallRunsBuiltSQL(t *testing.T) {
 	for _, code := range []string{`EXECUTE data`, `EXECUTE format('SELECT %L; %s', 1, data)`, `EXECUTE 'DO ' || quote_literal('BEGIN ' || data || '; END')`} {
 		wantSettingObeyedOrRefused(t, outside, client, db, `DO $$ DECLARE data text := reverse('7 = erehwon.ppa TES'); BEGIN `+code+`; END $$`)
 	}
+	const audited = `INSERT INTO counts VALUES (random()::text, 7)`
+	outside.Do(`DELETE FROM counts_log`)
+	sqltest.Check(t, joinStatements(t, client, db, audited, audited, audited))
 	if n := outside.Number(`SELECT sum(n) FROM counts_log`); n != 21 {
 		t.Errorf("the trigger logged %d, want 21", n)
 	}
