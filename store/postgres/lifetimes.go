@@ -80,7 +80,7 @@ func (c *code) runsUnread(sql string) bool {
 }
 
 var errUnnamedSetting = errors.New("postgres: the statement reads a setting whose name it builds, itself or in code that it leads to. " +
-	"An earlier database transaction has run code that the store cannot read, which may have made that setting, so its value could be wrong: spell the name out")
+	"An earlier database transaction has run code that the store cannot read, which may have made that setting, locally or for a session, so its value could be wrong: spell the name out")
 
 // readsUnnamed reports whether a statement may read a setting that the store cannot name, and so can neither check nor put back.
 func (c *code) readsUnnamed(sql string, args []any) bool {
