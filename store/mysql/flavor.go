@@ -66,8 +66,11 @@ type flavor struct {
 func findFlavor(ctx context.Context, plain driver.Connector) (*flavor, error) {
 	db := sql.OpenDB(plain)
 	defer db.Close()
-	var release string
-	if err := db.QueryRowContext(ctx, `SELECT VERSION() LIMIT 1`).Scan(&release); err != nil {
+	var release, connection, results string
+	if err := db.QueryRowContext(ctx, `SELECT VERSION(), `+characterSets+` LIMIT 1`).Scan(&release, &connection, &results); err != nil {
+		return nil, err
+	}
+	if err := checkCharacterSets(connection, results); err != nil {
 		return nil, err
 	}
 	return flavorOf(release)

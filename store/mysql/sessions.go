@@ -82,6 +82,13 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 }
 
 func (s sessions) setUp(ctx context.Context, c *session) error {
+	var connection, results string
+	if err := c.scan(ctx, `SELECT `+characterSets+` LIMIT 1`, &connection, &results); err != nil {
+		return err
+	}
+	if err := checkCharacterSets(connection, results); err != nil {
+		return err
+	}
 	for _, statement := range ifAllowed {
 		if _, err := c.ExecContext(ctx, statement, nil); err != nil && number(err) != accessDenied && number(err) != unknownVariable {
 			return err
@@ -107,6 +114,19 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 	}
 	c.wantsSingle = s.store.wantsSingle
 	return c.scan(ctx, `SELECT `+f.settingsDigest()+` LIMIT 1`, &c.settings)
+}
+
+// characterSets are the arguments of checkCharacterSets, in a form that neither of them changes.
+const characterSets = `CAST(@@character_set_connection AS BINARY), COALESCE(CAST(@@character_set_results AS BINARY), X'')`
+
+// checkCharacterSets refuses those in which ASCII has other bytes. The store's own statements have no other text, so any of the rest will do.
+func checkCharacterSets(connection, results string) (err error) {
+	for variable, set := range map[string]string{"character_set_connection": connection, "character_set_results": results} {
+		if slices.Contains([]string{"ucs2", "utf16", "utf16le", "utf32", "swe7", "filename"}, set) {
+			err = errors.Join(err, fmt.Errorf("the session's %s is %s, which would garble the store's own statements: use utf8mb4", variable, set))
+		}
+	}
+	return err
 }
 
 // scan reads the one row of a query, before package sql has the connection.

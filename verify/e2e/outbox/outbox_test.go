@@ -330,3 +330,29 @@ func check(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+// The server takes every parameter for text, which it may convert, or turn into NULL if it is empty.
+func TestAnEventKeepsItsBytesWhateverMariaDBMakesOfText(t *testing.T) {
+	t.Parallel()
+	server, err := localdb.New(localdb.MariaDB)
+	check(t, err)
+	defer func() { check(t, server.Close()) }()
+	for i, setting := range []string{"", "&collation_connection=utf8_unicode_ci", "&collation_connection=latin1_bin", "&collation_connection=utf16_bin",
+		"&charset=gbk", "&sql_mode=EMPTY_STRING_IS_NULL", "&sql_mode=ORACLE"} {
+		name := fmt.Sprint("events", i)
+		check(t, server.Create(name))
+		db, err := sql.Open("mysql", server.DSN(name)+"&interpolateParams=false"+setting)
+		check(t, err)
+		defer db.Close()
+		box, err := outbox.Open(t.Context(), db)
+		check(t, err)
+		for _, want := range []outbox.Event{{Topic: "réservé", Key: "\xff\xbf'", Payload: []byte("\x08\x96\x01\x00")}, {Topic: "empty"}} {
+			check(t, box.Add(t.Context(), db, want))
+			var got outbox.Event
+			check(t, db.QueryRow(`SELECT topic, event_key, payload FROM keelwright_outbox ORDER BY seq DESC`).Scan(&got.Topic, &got.Key, &got.Payload))
+			if fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
+				t.Errorf("with %q, the outbox has %q, want %q", setting, got, want)
+			}
+		}
+	}
+}
