@@ -53,6 +53,8 @@ func useGORM(db *gorm.DB) string {
 		db.Delete(&Shipper{}, "name = ?", "bo").RowsAffected,
 		db.First(&Shipper{}, "name = ?", "bo").Error,
 	}
+	upserted := []Shipper{{Name: "ada"}, {Name: "ed"}} // of which the first exists
+	results = append(results, db.Clauses(clause.OnConflict{Columns: []clause.Column{{Name: "name"}}, UpdateAll: true}).Create(&upserted).Error, upserted[0].ID == ada.ID)
 	var row map[string]any // which is scanned by the types of the columns
 	results = append(results, db.Table("containers").Select("weight", "sealed", "note").Order("id").Take(&row).Error, fmt.Sprintf("%#v", row))
 	return fmt.Sprint(results, shippers(db))
@@ -110,7 +112,7 @@ func openGORM(t *testing.T, cluster *keelwrighttest.Cluster, server *localdb.Ser
 	if server.Kind != localdb.Postgres {
 		openDB, suffix = mysql.OpenDB, fmt.Sprint("&parseTime=true&interpolateParams=", prepared)
 		dialector = func(dsn string, pool gorm.ConnPool) gorm.Dialector {
-			return gormmysql.New(gormmysql.Config{DSN: dsn, Conn: pool, SkipInitializeWithVersion: true})
+			return gormmysql.New(gormmysql.Config{DSN: dsn, Conn: pool})
 		}
 	}
 	open := func(d gorm.Dialector) *gorm.DB {
