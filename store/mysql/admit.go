@@ -17,6 +17,7 @@ var (
 	errSharedLock = errors.New("mysql: at READ COMMITTED the server releases a shared lock at the vote, and this statement may take one, " +
 		"itself or in stored code that it names. Code that is built as it runs, or that the service's user may not see, counts as taking one. " +
 		"Use FOR UPDATE, grant TRIGGER, SHOW VIEW and SELECT on what it uses, or leave the isolation level at the server's default")
+	errAsksToShare     = errors.New("mysql: the server may release a shared lock at the vote, and this statement takes one, itself or in stored code that it names: use FOR UPDATE")
 	errReadOnlySession = errors.New("mysql: a statement in a Keelwright transaction cannot make its session read-only: use BeginTx with ReadOnly")
 
 	// In InnoDB's bulk mode an error empties each table that the transaction found empty. The store's connections begin with
@@ -30,6 +31,9 @@ func (w *work) admitStep(query string, from sqlwork.Sender) (traits, error) {
 	own, stored, err := w.admit(query)
 	if err == nil && (stored&loadsInBulk != 0 || own&loadsInBulk != 0 && !keepsUniqueChecks(syntax.Scan(query))) {
 		err = errBulk
+	}
+	if err == nil && (own|stored)&asksToShare != 0 && !w.serial {
+		err = errAsksToShare
 	}
 	if err == nil {
 		err = w.settle()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -218,6 +219,84 @@ func TestAJoinedCallKeepsItsRowLocksAcrossARestart(t *testing.T) {
 			}
 			sqltest.Check(t, errors.Join(store.Prepare(ctx, first), store.Commit(ctx, first.Part), store.Prepare(ctx, second), store.Abort(ctx, second.Part)))
 		})
+	}
+}
+
+// holdAs prepares a script as a handler's part, under either kind of name, or as a step.
+func holdAs(ctx context.Context, way string, store *mysql.Store, req keelwright.Request) error {
+	switch way {
+	case "a handler":
+		return store.Prepare(ctx, req)
+	case "a handler with a long roster":
+		return store.Prepare(ctx, copied(req))
+	}
+	work, err := store.Begin(ctx, req.Service, keelwright.WorkInfo{Client: way})
+	if err != nil {
+		return err
+	}
+	if err := work.Call(ctx, req); err != nil {
+		work.Discard()
+		return err
+	}
+	return work.Prepare(ctx, req)
+}
+
+func TestAHandlersLockLastsUntilTheOutcomeOrIsRefused(t *testing.T) {
+	const read = `SELECT n INTO @n FROM counts WHERE k = "voyage" `
+	for name, statement := range map[string]string{
+		"control":            read + "FOR UPDATE",
+		"LOCK IN SHARE MODE": read + "LOCK IN SHARE MODE",
+		"FOR SHARE":          read + either("LOCK IN SHARE MODE NOWAIT", "FOR SHARE"),
+		"in a procedure":     "CALL look()",
+		"built as it runs":   "CALL build()",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if name == "built as it runs" {
+				onlyMariaDB(t, "release of shared locks at the vote")
+				knownbug.Fails(t, "limit-10")
+			}
+			for _, way := range []string{"a handler", "a step"} {
+				db, req := dialect.Database(t), sqltest.Request(1, statement)
+				db.Do(`INSERT INTO counts VALUES ('voyage', 1)`, `CREATE PROCEDURE look() `+read+`LOCK IN SHARE MODE`,
+					`CREATE PROCEDURE build() `+built(`CONCAT('`+read+`LOCK IN ', REVERSE('ERAHS'), ' MODE')`))
+				req.Payload = append(req.Payload, "\nINSERT INTO counts VALUES ('booking', 1)"...)
+				store := open(t, db.DSN, runLines)
+				if err := holdAs(t.Context(), way, store, req); err != nil {
+					if name == "control" || !strings.Contains(err.Error(), "FOR UPDATE") {
+						t.Errorf("%s got %v", way, err)
+					}
+					continue
+				}
+				if _, err := db.Exec(`SELECT n FROM counts WHERE k = 'voyage' FOR UPDATE NOWAIT`); err == nil {
+					t.Errorf("%s has voted, and its row is free", way)
+				}
+				sqltest.Check(t, store.Abort(t.Context(), req.Part))
+			}
+		})
+	}
+}
+
+// In the control the held part has only written, and so has lost no lock.
+func TestAHandlerKeepsARowThatItOnlyLockedAcrossARestart(t *testing.T) {
+	dialect, ctx := dialect.Apart(t), t.Context()
+	const lock, book = "SELECT n INTO @n FROM counts WHERE k = 'voyage' FOR UPDATE\n", "INSERT INTO counts VALUES ('booking', 1)"
+	dbs := map[string]*sqltest.Database{}
+	for _, way := range []string{"control", "a handler", "a handler with a long roster", "a step"} {
+		db, script := dialect.Database(t), lock+book
+		if dbs[way] = db; way == "control" {
+			script = book
+		}
+		db.Do(`INSERT INTO counts VALUES ('voyage', 1)`)
+		sqltest.Check(t, holdAs(ctx, way, open(t, db.DSN, runLines), sqltest.Request(1, script)))
+	}
+	time.Sleep(time.Second) // the server's lives are told apart by the second in which they began
+	dbs["control"].Restart()
+	for way, db := range dbs {
+		store, first, second := open(t, db.DSN, runLines), sqltest.Request(1, ""), sqltest.Request(2, lock)
+		if err := store.Prepare(ctx, second); way == "control" && err != nil || way != "control" && !errors.Is(err, keelwright.ErrConflict) {
+			t.Errorf("while the part of %s is held, another's vote is %v", way, err)
+		}
+		sqltest.Check(t, errors.Join(store.Commit(ctx, first.Part), store.Prepare(ctx, second), store.Abort(ctx, second.Part)))
 	}
 }
 

@@ -14,18 +14,25 @@ import (
 )
 
 // InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. So a restart or a
-// failover frees a row that a joined call has only locked, and nothing says whether there was one. Joined work
-// therefore notes the server's life in a row of its own. In any later life, nothing is prepared while it is held.
+// failover frees a row that a part has only locked, and nothing says whether there was one. All joined work, and any handler or step
+// that may have made a locking read, therefore notes the server's life in a row of its own. In any later life, nothing is prepared while it is held.
 
 // serverLife is different after a restart or a failover. It is the server's id and the time at which it started.
 const serverLife = `UUID_SHORT() >> 24`
 
 var errLostLocks = fmt.Errorf("%w: the server has restarted or failed over, and a part that has lost its row locks is still held", keelwright.ErrConflict)
 
-// noteLocks returns the statement that writes that row. Its key is no part's, but is pruned with this one's.
-func (w *work) noteLocks(part keelwright.Part) string {
+// noteLocks returns the statement that writes that row. Its key is no part's, but is pruned with this one's. The locker is
+// the global part of the work's name, or else from [Store.lockerOf].
+func (t *transaction) noteLocks(part keelwright.Part, locker string) string {
 	service := sha256.Sum256([]byte(part.Service))
-	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, w.global, w.session.life)
+	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, locker, t.session.life)
+}
+
+// lockerOf stands for the name of a handler's transaction, which is too long for that row.
+func (s *Store) lockerOf(xid string) string {
+	sum := sha256.Sum256([]byte(xid))
+	return fmt.Sprintf("%s%x", s.scope, sum[:16])
 }
 
 // checkLocks comes before the use of each new connection for a handler, since no connection outlives its server.
@@ -35,13 +42,15 @@ func (s *Store) checkLocks(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	var format int64
-	var global string
 	var held []string
-	err = read(ctx, conn, clean, "XA RECOVER", []any{&format, new(int), new(int), &global}, func() {
-		if format, global := unwrap(format, global); format == workFormatID && strings.HasPrefix(global, s.scope) {
-			held = append(held, fmt.Sprintf("xid LIKE X'%x'", global+" %"))
+	err = eachPrepared(ctx, conn, func(xid string, format int64, locker string) {
+		if !strings.HasPrefix(locker, s.scope) && !strings.HasPrefix(locker, s.shortScope) {
+			return
 		}
+		if format != workFormatID {
+			locker = s.lockerOf(xid)
+		}
+		held = append(held, fmt.Sprintf("xid LIKE X'%x'", locker+" %"))
 	})
 	if err != nil || len(held) == 0 {
 		return err

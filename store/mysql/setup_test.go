@@ -124,6 +124,19 @@ func TestEachGrantIsRequiredAndMayComeFromARole(t *testing.T) {
 	refusesOnly(t, dsn, "FULLTEXT", map[string]bool{`INSERT INTO counts VALUES ('k', 1)`: false, `INSERT INTO goods VALUES ('chain')`: true})
 }
 
+func TestAGrantThatARestartTookAwayIsNamedByEveryCallThatNeedsIt(t *testing.T) {
+	onlyMySQL(t, "privilege for XA RECOVER")
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
+	store := open(t, asUser(db, "clerk", requiredGrants(db)...), count)
+	db.Do(`REVOKE XA_RECOVER_ADMIN ON *.* FROM clerk@localhost`)
+	db.Restart()
+	sqltest.Eventually(t, "a vote and a review both name the grant", func() bool {
+		_, err := store.Held(ctx)
+		return strings.Contains(fmt.Sprint(err), "GRANT XA_RECOVER_ADMIN") &&
+			strings.Contains(fmt.Sprint(store.Prepare(ctx, sqltest.Request(1, "k"))), "GRANT XA_RECOVER_ADMIN")
+	})
+}
+
 // A MariaDB can be told to give any version. One of its own series is the control.
 func TestAVersionThatHasNotBeenTestedIsRefused(t *testing.T) {
 	onlyMariaDB(t, "setting for its version")

@@ -26,9 +26,11 @@ const (
 	asksForLast                     // ask for a result of the statement before
 	runsCode                        // be stored code, and so have statements of its own
 	setsAccount                     // change an account by a SET, which commits, and which MariaDB counts like any other
+	asksToShare                     // as sharesLocks, but only where the words for that were seen
+	locksRows                       // lock rows that it only reads
 
 	// unknown is for code that is built as it runs, or that the store's user may not see.
-	unknown = swallows | sharesLocks | writes | usesSession | fillsSession | asksForLast | runsCode
+	unknown = swallows | sharesLocks | locksRows | writes | usesSession | fillsSession | asksForLast | runsCode
 
 	// onWrite shifts traits to where they count only for SQL that writes. Those are a trigger's.
 	onWrite = 16
@@ -38,7 +40,8 @@ const (
 // signs has the words that give each trait. Words that are joined by + must all be there.
 var signs = map[traits]string{
 	swallows:                   "handler+sqlexception handler+1205 handler+hy000 exception do delete+ignore skip+locked",
-	sharesLocks:                "share+mode",
+	sharesLocks | asksToShare:  "share+mode",
+	locksRows:                  "for+update",
 	namesLocks:                 "get_lock",
 	loadsInBulk:                "unique_checks",
 	writes:                     "insert replace update delete load",
@@ -128,7 +131,7 @@ func ownTraits(sql string, w words) (found traits) {
 		}
 	}
 	if w["share"] && forShare.MatchString(sql) {
-		found |= sharesLocks
+		found |= sharesLocks | asksToShare
 	}
 	if (w["password"] || w["role"]) && accountSetting.MatchString(sql) {
 		found |= setsAccount

@@ -10,11 +10,11 @@ func traitsOfText(sql string) traits { return ownTraits(sql, wordsOf(sql)) }
 func TestATraitIsFoundHoweverItsWordsAreSpelled(t *testing.T) {
 	for sql, want := range map[string]traits{
 		"SELECT n FROM shares WHERE modes = 1":             0,
-		"SELECT n FROM t LOCK/**/IN\vSHARE -- \nMODE":      sharesLocks,
+		"SELECT n FROM t LOCK/**/IN\vSHARE -- \nMODE":      sharesLocks | asksToShare,
 		"SELECT/*!50000Get_Lock*/('a', 0)":                 namesLocks,
 		"SELECT\xa0`GET_LOCK`('a', 0)":                     namesLocks,
 		"SELECT 'LOCK IN SHARE MODE', 'clerk@example.com'": 0,
-		`SELECT 'a\' FROM t LOCK IN SHARE MODE -- '`:       sharesLocks, // with NO_BACKSLASH_ESCAPES
+		`SELECT 'a\' FROM t LOCK IN SHARE MODE -- '`:       sharesLocks | asksToShare, // with NO_BACKSLASH_ESCAPES
 		"DELETE QUICK IGNORE FROM t":                       swallows | writes,
 		"INSERT INTO t VALUES (@clerk)":                    writes | usesSession,
 		"UPDATE t SET n = (@n /* counts */ := @n + 1)":     writes | usesSession | fillsSession,

@@ -123,18 +123,29 @@ type listing struct {
 	abbreviation string // of that, if the name has one
 }
 
+// eachPrepared calls each for all of the server's prepared transactions, with the name and what [unwrap] makes of it.
+func eachPrepared(ctx context.Context, conn *sql.Conn, each func(xid string, format int64, data string)) error {
+	var format int64
+	var globalBytes int
+	var data string
+	err := read(ctx, conn, clean, "XA RECOVER", []any{&format, &globalBytes, new(int), &data}, func() {
+		xid := spell(format, data[:globalBytes], data[globalBytes:])
+		format, data := unwrap(format, data)
+		each(xid, format, data)
+	})
+	if number(err) == xaError { // whose text would send an operator to look for damage
+		return errors.New("mysql: the service's user may not list the held parts: GRANT XA_RECOVER_ADMIN ON *.* to it")
+	}
+	return err
+}
+
 // listed returns the store's prepared transactions, attached or not.
 func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright.Part]listing, err error) {
-	var format int64
-	var globalBytes, branchBytes int
-	var data string
 	var works []string
 	var malformed error
 	workXIDs := map[string]string{}
 	xids = map[keelwright.Part]listing{}
-	err = read(ctx, conn, clean, "XA RECOVER", []any{&format, &globalBytes, &branchBytes, &data}, func() {
-		xid := spell(format, data[:globalBytes], data[globalBytes:])
-		format, data := unwrap(format, data)
+	err = eachPrepared(ctx, conn, func(xid string, format int64, data string) {
 		text, ours := strings.CutPrefix(data, s.scope)
 		switch {
 		case ours && format == workFormatID:
@@ -165,6 +176,7 @@ func (s *Store) listed(ctx context.Context, conn *sql.Conn) (xids map[keelwright
 	}
 	// Work whose row has gone has been finished since it was listed. A row that names no part again is being rolled back.
 	var key []byte
+	var data string
 	err = s.readHeldRows(ctx, conn, `SELECT part, xid FROM %s WHERE part <> xid AND xid IN (`+strings.Join(works, ",")+`)`, []any{&key, &data}, func() {
 		xids[sqlstore.Part(key)] = listing{xid: workXIDs[data]}
 	})
