@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -67,13 +68,20 @@ func findFlavor(ctx context.Context, plain driver.Connector) (*flavor, error) {
 	db := sql.OpenDB(plain)
 	defer db.Close()
 	var release, connection, results string
-	if err := db.QueryRowContext(ctx, `SELECT VERSION(), `+characterSets+` LIMIT 1`).Scan(&release, &connection, &results); err != nil {
-		return nil, err
+	var clock [2]string
+	for i := range clock {
+		if err := db.QueryRowContext(ctx, `SELECT VERSION(), @@timestamp, `+characterSets+` LIMIT 1`).Scan(&release, &clock[i], &connection, &results); err != nil {
+			return nil, err
+		}
 	}
 	if err := checkCharacterSets(connection, results); err != nil {
 		return nil, err
 	}
-	return flavorOf(release)
+	f, err := flavorOf(release)
+	if f == mySQL && clock[0] == clock[1] { // see endStalled
+		return nil, errors.New("the session's timestamp is fixed, so MySQL would show each of its statements as stalled: leave that variable at its default")
+	}
+	return f, err
 }
 
 // flavorOf refuses a series that has not been tested, since each has had faults of its own in XA, and defaults that the store had to learn of.
