@@ -24,7 +24,6 @@ const (
 type slotKeeper struct {
 	*sharding
 	p           *Participant
-	guardedIn   uint64 // the tenure in which the store's guard was last seen to
 	warned      string // the latest warning
 	closedSince map[shard.Record]time.Time
 }
@@ -75,14 +74,11 @@ func (k *slotKeeper) round(ctx context.Context) error {
 		return shard.Open, time.Since(closed[r]) >= abandonedAfter
 	})
 	// Until a slot has moved or is in doubt there is nothing to refuse, and a guard may make the service's work wait.
-	if k.closedSince = closed; servesAll || k.guardedIn == tenure {
+	if k.closedSince = closed; servesAll {
 		return err
 	}
-	unguarded := k.guardRows(k.p, time.Minute) // the store gives up sooner
-	if unguarded == nil {
-		k.guardedIn = tenure
-	}
-	return errors.Join(err, unguarded)
+	// A migration may add or rebuild a table at any time. The store gives up long before this wait ends.
+	return errors.Join(err, k.guardRows(k.p, time.Minute))
 }
 
 // rewrite gives records other phases, outside any transaction. One that has changed since it was read is left alone.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -34,9 +35,10 @@ const guardPrefix = "keelwright_slot_guard_"
 var guardedRows = map[string][]string{"INSERT": {"NEW"}, "UPDATE": {"OLD", "NEW"}, "DELETE": {"OLD"}}
 
 // guard returns a trigger that shares a row's slot as the fence does, so that closing the slot waits for the writer.
-func (t shardedTable) guard(event string) (name, statement string) {
-	name = fmt.Sprintf("%s%.8x", guardPrefix, sha256.Sum256(fmt.Append(nil, t, event)))
-	statement = fmt.Sprintf("CREATE TRIGGER %s AFTER %s ON %s FOR EACH ROW BEGIN DECLARE found_phase INT;", name, event, backquote(t.name))
+func (t shardedTable) guard(event string) (prefix, statement string) {
+	prefix = fmt.Sprintf("%s%.8x", guardPrefix, sha256.Sum256(fmt.Append(nil, t, event)))
+	// The rest of the name is random, since a table that a migration has renamed keeps its triggers.
+	statement = fmt.Sprintf("CREATE TRIGGER %s_%08x AFTER %s ON %s FOR EACH ROW BEGIN DECLARE found_phase INT;", prefix, rand.Uint32(), event, backquote(t.name))
 	for _, row := range guardedRows[event] {
 		statement += fmt.Sprintf(`
 	IF %[1]s IS NOT NULL THEN
@@ -49,7 +51,7 @@ func (t shardedTable) guard(event string) (name, statement string) {
 		END IF;
 	END IF;`, row+"."+backquote(t.slot), sqlwork.SlotPrefix, shard.Closed, shard.Drained, lockWaitTimeout, sqlwork.Moving, shard.Open, sqlwork.NotOurs)
 	}
-	return name, statement + " END"
+	return prefix, statement + " END"
 }
 
 // GuardRows is for [keelwright.Serve].
@@ -68,7 +70,8 @@ func (s *Store) GuardRows(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.checkCascades(ctx)
+	s.ownsGuards.Store(true)
+	return nil
 }
 
 // isLasting reports whether an error says that a table, a column or a privilege is missing.
@@ -78,32 +81,49 @@ func isLasting(err error) bool {
 	return n == tableDenied || n == noColumn || n == columnDenied || n == noTable || n == needsSuper
 }
 
+// guardTable also replaces other users' triggers, the first time, since a trigger fails once its user has been dropped.
 func (s *Store) guardTable(ctx context.Context, table shardedTable) error {
-	has, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT trigger_name, '' FROM information_schema.triggers
-		WHERE event_object_schema = DATABASE() AND event_object_table = ?`, table.name)
+	has, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT trigger_name, IF(definer = CURRENT_USER(), '', definer) FROM information_schema.triggers
+		WHERE event_object_schema = DATABASE() AND event_object_table = ? AND trigger_name LIKE '`+guardPrefix+`%'`, table.name)
+	isReplaced := func(r shard.Row) bool { return len(r.Value) > 0 && !s.ownsGuards.Load() }
 	for event := range guardedRows {
-		name, statement := table.guard(event)
-		if err == nil && !slices.ContainsFunc(has, func(r shard.Row) bool { return string(r.Key) == name }) {
+		prefix, statement := table.guard(event)
+		if err == nil && !slices.ContainsFunc(has, func(r shard.Row) bool { return strings.HasPrefix(string(r.Key), prefix) && !isReplaced(r) }) {
 			err = s.alter(ctx, statement) // which waits for every transaction that has used the table
+		}
+	}
+	for _, r := range has {
+		if err == nil && isReplaced(r) {
+			err = s.alter(ctx, `DROP TRIGGER IF EXISTS `+backquote(string(r.Key)))
 		}
 	}
 	return err
 }
 
-// checkCascades refuses a foreign key by which a move's deletion would change a table that is not sharded. The server neither counts
-// such changes nor runs triggers for them.
-func (s *Store) checkCascades(ctx context.Context) error {
-	keys, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT table_name, referenced_table_name FROM information_schema.referential_constraints
-		WHERE constraint_schema = DATABASE() AND delete_rule IN ('CASCADE', 'SET NULL')`)
-	isSharded := func(name []byte) bool {
-		return slices.ContainsFunc(s.sharded, func(t shardedTable) bool { return strings.EqualFold(t.name, string(name)) })
+// referrersOf returns the foreign keys to a table from its own database. The server neither counts their actions nor runs triggers for them.
+func (s *Store) referrersOf(ctx context.Context, table shardedTable) (all []sqlwork.Referrer, _ error) {
+	rows, err := s.outcomes.QueryContext(ctx, `SELECT table_name, ordinal_position, column_name, referenced_column_name FROM information_schema.key_column_usage
+		WHERE table_schema = DATABASE() AND referenced_table_schema = DATABASE() AND referenced_table_name = ? ORDER BY table_name, constraint_name, ordinal_position`, table.name)
+	if err != nil {
+		return nil, err
 	}
-	for _, key := range keys {
-		if isSharded(key.Value) && !isSharded(key.Key) {
-			return keelwright.Decline("deleting a row of %s changes %s, so that table must move too: give it to mysql.WithShardedTable", key.Value, key.Key)
+	defer rows.Close()
+	for rows.Next() {
+		var name, own, other string
+		var position int
+		if err := rows.Scan(&name, &position, &own, &other); err != nil {
+			return nil, err
 		}
+		if position == 1 {
+			r := sqlwork.Referrer{Name: name, Join: backquote(name) + " AS r ON TRUE", Slot: "NULL"}
+			if i := slices.IndexFunc(s.sharded, func(t shardedTable) bool { return strings.EqualFold(t.name, name) }); i >= 0 {
+				r.Slot = "r." + backquote(s.sharded[i].slot)
+			}
+			all = append(all, r)
+		}
+		all[len(all)-1].Join += " AND r." + backquote(own) + " = t." + backquote(other)
 	}
-	return err
+	return all, rows.Err()
 }
 
 func (t *slotTx) Call(ctx context.Context, query string, args ...any) ([]shard.Row, error) {
@@ -131,7 +151,11 @@ func (t *slotTx) Tables(ctx context.Context) (tables []sqlwork.Table, _ error) {
 			values = append(values, `IFNULL(UNHEX(SHA2(CAST(`+exactly(column)+` AS BINARY), 256)), X'00')`)
 		}
 		hash := `CAST(CONV(LEFT(SHA2(CONCAT(` + strings.Join(values, ", ") + `), 256), 15), 16, 10) AS UNSIGNED)`
-		tables = append(tables, sqlwork.Table{Name: table.name, From: backquote(table.name), Slot: backquote(table.slot), Hash: hash})
+		referrers, err := s.referrersOf(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		tables = append(tables, sqlwork.Table{Name: table.name, From: backquote(table.name) + " AS t", Slot: "t." + backquote(table.slot), Hash: hash, Referrers: referrers})
 	}
 	return tables, nil
 }

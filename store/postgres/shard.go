@@ -125,7 +125,8 @@ func (t *slotTx) Delete(ctx context.Context, slots shard.Range) error {
 // exactText makes a value's text say all of it, and be the same in every shard, until the work ends. A move's work runs nothing else.
 // Rows that a policy would hide would be left behind, so such a policy is an error.
 const exactText = `SELECT name, set_config(name, value, true) FROM (VALUES ('extra_float_digits', '3'), ('TimeZone', 'UTC'), ('DateStyle', 'ISO, MDY'),
-	('IntervalStyle', 'postgres'), ('bytea_output', 'hex'), ('lc_monetary', 'C'), ('xmloption', 'content'), ('array_nulls', 'on'), ('row_security', 'off')) AS s (name, value)`
+	('IntervalStyle', 'postgres'), ('bytea_output', 'hex'), ('lc_monetary', 'C'), ('xmloption', 'content'), ('array_nulls', 'on'), ('row_security', 'off'),
+	('` + moving + `', 'on')) AS s (name, value)`
 
 // Call declines for an error that is the function's own, so that the command stops and shows it.
 func (t *slotTx) Call(ctx context.Context, query string, args ...any) ([]shard.Row, error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -22,7 +23,7 @@ var errNoTables = keelwright.Decline("it has no sharded table. For each, create 
 
 // The guard shares a row's slot as the fence does, so the drain waits for the writer. A closed slot passes, for the work that is
 // being drained. No record is found if a drain has replaced it during the wait, or if the writer's snapshot is from before the split.
-var guardFunction = fmt.Sprintf(`CREATE FUNCTION keelwright_slot_guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = %%s, pg_temp AS $$
+var guardFunction = fmt.Sprintf(`CREATE FUNCTION keelwright_slot_guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$
 DECLARE
 	slots int[];
 	slot  int;
@@ -50,6 +51,9 @@ BEGIN
 END
 $$`, shard.Slots, sqlwork.SlotPrefix, shard.Drained, sqlwork.Moving, shard.Open, shard.Closed, sqlwork.NotOurs)
 
+// moving is a setting of our own. It is on in a move's work, whose many rows would take the guard longer than a lease.
+const moving = "keelwright.moving"
+
 const findUnguarded = `SELECT count(*), to_regprocedure(quote_ident(current_schema()) || '.keelwright_slot_guard()') IS NOT NULL,
 	array_agg(c.oid::regclass::text) FILTER (WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'keelwright_slot_guard' AND tgenabled IN ('O', 'A')))
 	FROM ` + shardedTables
@@ -67,12 +71,18 @@ func (s *Store) GuardRows(ctx context.Context) error {
 		return errNoTables
 	}
 	for _, table := range unguarded { // one at a time, since a writer may take them in another order
+		// A guard that cannot call this would fail every write.
+		if _, err := s.outcomes.Exec(ctx, `SELECT keelwright_slot(jsonb_populate_record(NULL::`+table+`, '{}'))`); strings.HasPrefix(sqlState(err), "42") {
+			return keelwright.Decline("it cannot guard %s, since keelwright_slot fails under the store's role and search_path: %v", table, err)
+		}
 		var alter pgx.Batch
 		if alter.Queue(limitLockWait); !hasFunction {
-			alter.Queue(fmt.Sprintf(guardFunction, s.schema))
+			alter.Queue(`SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true)`) // or a writer's temporary table would come first
+			alter.Queue(guardFunction)
 		}
 		// Its lock waits for every transaction that has written to the table.
-		alter.Queue(`CREATE OR REPLACE TRIGGER keelwright_slot_guard AFTER INSERT OR UPDATE OR DELETE ON ` + table + ` FOR EACH ROW EXECUTE FUNCTION keelwright_slot_guard()`)
+		alter.Queue(`CREATE OR REPLACE TRIGGER keelwright_slot_guard AFTER INSERT OR UPDATE OR DELETE ON ` + table + ` FOR EACH ROW
+			WHEN (current_setting('` + moving + `', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION keelwright_slot_guard()`)
 		switch err := s.durably(ctx, &alter); {
 		case sqlState(err) == noPrivilege:
 			return keelwright.Decline("it cannot guard %s until %s has TRIGGER on that table, and CREATE on the schema %s", table, s.user, s.schema)
@@ -89,7 +99,12 @@ func (s *Store) GuardRows(ctx context.Context) error {
 // Columns go by their names, since shards may have them in different orders.
 const describeTables = `SELECT '', json_build_object('Name', c.relname, 'From', c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
 	'Hash', format($$('x' || encode(sha256(convert_to(%L || ROW(%s)::text, 'UTF8')), 'hex'))::bit(60)::bigint$$, c.relname,
-		(SELECT string_agg(format('t.%I', attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)))::text
+		(SELECT string_agg(format('t.%I', attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)),
+	'Referrers', (SELECT json_agg(json_build_object('Name', conrelid::regclass,
+		'Join', conrelid::regclass || ' AS r ON ' || (SELECT string_agg(format('r.%I = t.%I', r.attname, t.attname), ' AND ') FROM unnest(conkey, confkey) AS k (own, other)
+			JOIN pg_attribute r ON (r.attrelid, r.attnum) = (conrelid, own) JOIN pg_attribute t ON (t.attrelid, t.attnum) = (confrelid, other)),
+		'Slot', CASE WHEN conrelid IN (SELECT c.oid FROM ` + shardedTables + `) THEN 'keelwright_slot(r.*)' ELSE 'NULL::int' END))
+		FROM pg_constraint WHERE confrelid = c.oid AND conparentid = 0))::text
 	FROM ` + shardedTables
 
 func (t *slotTx) Tables(ctx context.Context) ([]sqlwork.Table, error) {

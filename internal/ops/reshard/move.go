@@ -108,11 +108,33 @@ func (m *Mover) carryOut(ctx context.Context, task shard.Task) error {
 		task.Move = rand.Uint64()
 	}
 	task.Discard = m.Discard
-	cursor, err := m.commit(ctx, task.Shard, task.Op, task.Head, nil)
-	for more := task.Op == shard.Disown; more && err == nil; more = len(cursor) > 0 {
-		if cursor, err = m.commit(ctx, task.Shard, shard.Drop, task.Head, cursor); errors.Is(err, keelwright.ErrConflict) {
-			return m.unended(task.Shard, task.Range)
+	if _, err := m.commit(ctx, task.Shard, task.Op, task.Head, nil); err != nil || task.Op != shard.Disown {
+		return err
+	}
+	return m.drop(ctx, task)
+}
+
+// drop deletes disowned rows. If that takes too long, it does half of the slots at a time.
+func (m *Mover) drop(ctx context.Context, task shard.Task) (err error) {
+	var cursor []byte
+	var began time.Time
+	for more := true; more && err == nil; more = len(cursor) > 0 {
+		began = time.Now()
+		cursor, err = m.commit(ctx, task.Shard, shard.Drop, task.Head, cursor)
+	}
+	switch slow := time.Since(began) >= keelwright.Lease; {
+	case err == nil || errors.As(err, new(final)):
+	case slow && task.Len() > 1:
+		lower, upper := task, task
+		upper.First += shard.Slot(task.Len() / 2)
+		lower.Last = upper.First - 1
+		if err = m.drop(ctx, lower); err == nil {
+			err = m.drop(ctx, upper)
 		}
+	case slow:
+		return fmt.Errorf("%s did not delete its leftover rows of slot %d within %v: %w", m.name(task.Shard), task.First, keelwright.Lease, err)
+	case errors.Is(err, keelwright.ErrConflict):
+		return m.unended(task.Shard, task.Range)
 	}
 	return err
 }

@@ -28,6 +28,32 @@ type Table struct {
 	Name string // which is the same in every shard
 	// These are SQL. The hash is a number of 60 bits, from all of a row's values and the table's name, whatever the session's settings.
 	From, Slot, Hash string
+	Referrers        []Referrer
+}
+
+// A Referrer is a table that has a foreign key to a [Table].
+type Referrer struct {
+	Name       string
+	Join, Slot string // are SQL. The slot is NULL if it is not sharded
+}
+
+// checkReferrers declines if deleting the slots' rows would change or delete a row that stays, or be refused for one.
+func (t SlotTx) checkReferrers(ctx context.Context, table Table, slots shard.Range) error {
+	for _, r := range table.Referrers {
+		stays, err := t.Copier.Call(ctx, fmt.Sprintf(`SELECT '', '' FROM %s JOIN %s WHERE %s AND (%s) IS NOT TRUE LIMIT 1`,
+			table.From, r.Join, within(table.Slot, slots), within(r.Slot, slots)))
+		if err != nil {
+			return err
+		} else if len(stays) > 0 {
+			return keelwright.Decline("a row of %.64q refers to one of %.64q in %v, and does not belong to those slots. Nothing was deleted: remove the reference, or its foreign key",
+				r.Name, table.Name, slots)
+		}
+	}
+	return nil
+}
+
+func within(slot string, slots shard.Range) string {
+	return fmt.Sprintf("%s BETWEEN %d AND %d", slot, slots.First, slots.Last)
 }
 
 // ReadNumber runs a query whose one row is a name and a number.
@@ -46,19 +72,22 @@ const noRows = shard.Fenced + 1
 
 // Digest implements [shard.Tx].
 func (t SlotTx) Digest(ctx context.Context, slots shard.Range) (shard.Digest, error) {
-	digest, _, err := t.sumUp(ctx, slots)
+	tables, err := t.Copier.Tables(ctx)
+	if err != nil {
+		return shard.Digest{}, err
+	}
+	digest, _, err := t.sumUp(ctx, tables, slots)
 	return digest, err
 }
 
-func (t SlotTx) sumUp(ctx context.Context, slots shard.Range) (d shard.Digest, rows int64, _ error) {
-	tables, err := t.Copier.Tables(ctx)
-	if err != nil {
-		return d, 0, err
-	}
+func (t SlotTx) sumUp(ctx context.Context, tables []Table, slots shard.Range) (d shard.Digest, rows int64, _ error) {
 	d = shard.Digest{Slots: slices.Repeat([]uint64{noRows}, slots.Len()), Tables: map[string]uint64{}}
 	for _, table := range tables {
-		sums, err := t.Copier.Call(ctx, fmt.Sprintf(`SELECT '', CONCAT_WS(' ', %[1]s, COUNT(*), MOD(SUM(%s), %d)) FROM %s WHERE %[1]s BETWEEN %[5]d AND %d GROUP BY %[1]s LIMIT %[7]d`,
-			table.Slot, table.Hash, int64(1)<<60, table.From, slots.First, slots.Last, shard.Slots))
+		if err := t.checkReferrers(ctx, table, slots); err != nil {
+			return d, 0, err
+		}
+		sums, err := t.Copier.Call(ctx, fmt.Sprintf(`SELECT '', CONCAT_WS(' ', %[1]s, COUNT(*), MOD(SUM(%s), %d)) FROM %s WHERE %s GROUP BY %[1]s LIMIT %[6]d`,
+			table.Slot, table.Hash, int64(1)<<60, table.From, within(table.Slot, slots), shard.Slots))
 		if err != nil {
 			return d, 0, err
 		}
@@ -90,7 +119,13 @@ func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64,
 			return nil, err
 		}
 	}
-	digest, rows, err := t.sumUp(ctx, slots)
+	tables, err := t.Copier.Tables(ctx)
+	if err != nil {
+		return nil, err
+	} else if stale == nil {
+		onlyCount(tables)
+	}
+	digest, rows, err := t.sumUp(ctx, tables, slots)
 	if err != nil {
 		return nil, err
 	}
@@ -105,10 +140,18 @@ func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64,
 		return nil, keelwright.Decline("the function that deletes %v would remove %d rows, and the sharded tables have %d there. "+
 			"Nothing was deleted: correct it, or declare every table that it deletes from", slots, deleted, rows)
 	}
-	if _, rows, err = t.sumUp(ctx, slots); err == nil && rows > 0 {
+	onlyCount(tables)
+	if _, rows, err = t.sumUp(ctx, tables, slots); err == nil && rows > 0 {
 		return nil, keelwright.Decline("the function that deletes %v would leave %d of their rows", slots, rows)
 	}
 	return nil, err
+}
+
+// onlyCount spares sumUp the hashing.
+func onlyCount(tables []Table) {
+	for i := range tables {
+		tables[i].Hash = "0"
+	}
 }
 
 // delete returns how many rows the server says that the application's function has deleted.

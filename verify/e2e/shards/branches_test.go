@@ -89,7 +89,7 @@ func onServer(kind localdb.Kind) func(*testing.T) branch {
 }
 
 func (b sqlBranch) insert(deposit string) string {
-	insert := fmt.Sprintf(`INSERT INTO deposits VALUES ('%s', %d, 1) `, deposit, keelwright.Slot(customerOf(deposit)))
+	insert := fmt.Sprintf(`INSERT INTO deposits (name, slot, n) VALUES ('%s', %d, 1) `, deposit, keelwright.Slot(customerOf(deposit)))
 	if b.kind == localdb.Postgres {
 		return insert + `ON CONFLICT (name) DO UPDATE SET n = deposits.n + 1`
 	}
@@ -149,7 +149,7 @@ func (copier) ReadSlots(ctx context.Context, tx mysql.Tx, first, last int, from 
 }
 
 func (copier) WriteRow(ctx context.Context, tx mysql.Tx, row mysql.SlotRow) error {
-	_, err := tx.ExecContext(ctx, `INSERT INTO deposits VALUES (?, ?, ?)`, row.Key, keelwright.Slot(customerOf(string(row.Key))), string(row.Value))
+	_, err := tx.ExecContext(ctx, `INSERT INTO deposits (name, slot, n) VALUES (?, ?, ?)`, row.Key, keelwright.Slot(customerOf(string(row.Key))), string(row.Value))
 	return err
 }
 

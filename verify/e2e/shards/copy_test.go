@@ -72,7 +72,8 @@ func TestPostgresValuesMoveUnchangedOrNotAtAll(t *testing.T) {
 }
 
 func TestAMoveDeletesNothingFromATableThatIsNotSharded(t *testing.T) {
-	b, source, _ := withTheExample(t, `CREATE TABLE notes (customer text REFERENCES accounts ON DELETE CASCADE)`)
+	b, source, _ := withTheExample(t, `CREATE TABLE notes (customer text);
+		CREATE RULE too AS ON DELETE TO accounts DO ALSO DELETE FROM notes WHERE customer = OLD.customer`)
 	must(source.Exec(`WITH a AS (INSERT INTO accounts VALUES ($1, 0)) INSERT INTO notes VALUES ($1)`, customerAt(shard.Slots)))
 	b.wantError(b.mover().Spread(b.ctx(), 2), "would remove 2 rows, and the sharded tables have 1")
 	check(source.QueryRow(`SELECT customer FROM notes`).Scan(new(string)))
@@ -158,7 +159,8 @@ func TestMySQLValuesMoveUnchangedOrNotAtAll(t *testing.T) {
 			b.branches[1] = copying(b.branches[1], values)
 			b.restart(1)
 			must(source.Exec(`CREATE TABLE notes (slot INT PRIMARY KEY, FOREIGN KEY (slot) REFERENCES samples (slot) ON DELETE CASCADE)`))
-			b.wantError(b.mover().Spread(b.ctx(), 2), "deleting a row of samples changes notes")
+			must(source.Exec(`INSERT INTO notes VALUES (1024)`))
+			b.wantError(b.mover().Spread(b.ctx(), 2), `a row of "notes" refers`)
 
 			must(source.Exec(`DROP TABLE notes`))
 			b.moveOnce()
@@ -166,4 +168,31 @@ func TestMySQLValuesMoveUnchangedOrNotAtAll(t *testing.T) {
 			b.audit(deposit)
 		})
 	}
+}
+
+func TestASlotDoesNotMoveFromUnderARowThatRefersToIt(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		column, action := "VARBINARY(64)", "CASCADE" // which MariaDB and MySQL do not count
+		if kind == localdb.Postgres {
+			column, action = "text", "SET NULL"
+		}
+		for _, branch := range b.branches {
+			must(branch.(sqlBranch).db.Exec(`ALTER TABLE deposits ADD parent ` + column + `, ADD FOREIGN KEY (parent) REFERENCES deposits (name) ON DELETE ` + action))
+		}
+		first, parent, child := b.branches[0].(sqlBranch), customerAt(shard.Slots)+"/parent", customerIn(false)+"/child"
+		for _, statement := range []string{first.insert(parent), first.insert(child), `UPDATE deposits SET parent = '` + parent + `' WHERE name = '` + child + `'`} {
+			must(first.db.Exec(statement))
+		}
+		b.wantError(b.mover().Spread(b.ctx(), 2), `a row of "deposits" refers`)
+		check(b.mover().Repair(b.ctx(), 2))
+		b.audit(parent, child)
+	})
+}
+
+func TestLeftoversThatOutlastALeaseAreDeletedInSmallerBatches(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	must(b.branches[0].(sqlBranch).db.Exec(`CREATE OR REPLACE FUNCTION keelwright_delete_slots(first int, last int) RETURNS void LANGUAGE sql AS
+		'SELECT pg_sleep(6) WHERE first <= 1022 AND last >= 1023'`)) // which the second move takes together
+	check(b.mover().Spread(b.ctx(), 2))
 }

@@ -91,8 +91,10 @@ func TestAShardDeletesOnlyWhatItHasCopied(t *testing.T) {
 		first, deposit := b.branches[0].(sqlBranch), customerAt(shard.Slots)+"/first"
 		b.deposit(b.dial("desk"), deposit)
 		b.moveOnce()
+		check(b.served[0].Close())
 		first.dropGuard()
 		must(first.db.Exec(first.insert(deposit)))
+		b.restart(0)
 
 		m := b.mover()
 		b.wantError(m.Spread(b.ctx(), 2), "some are in slot 1024")
@@ -161,4 +163,52 @@ func TestAnEmbeddedShardDoesNotStartWithAnotherShardKey(t *testing.T) {
 	b.wantError(errors.Join(err, changed.Close()), "WithShardKey puts its key")
 	b.exchange(1, second.dir, 0)
 	b.audit(deposits...)
+}
+
+func TestATableThatLosesItsGuardSoonHasItBack(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		b.moveOnce()
+		second := b.branches[1].(sqlBranch)
+		second.dropGuard()
+		b.eventually("another shard's row is refused", func() bool {
+			_, err := second.db.Exec(second.insert(customerIn(false)))
+			return err != nil && strings.Contains(err.Error(), "belongs to another shard")
+		})
+	})
+}
+
+func TestAShardOutlivesTheDatabaseUserThatGuardedIt(t *testing.T) {
+	b := newBank(t, onServer(localdb.MariaDB)).split(2)
+	first := b.branches[0].(sqlBranch)
+	must(first.db.Exec(`CREATE USER former@localhost`))
+	must(first.db.Exec(`GRANT ALL ON *.* TO former@localhost`))
+	asFormer := first
+	asFormer.dsn = strings.Replace(first.dsn, "root@", "former@", 1)
+	b.branches[0] = asFormer
+	b.restart(0)
+	b.moveOnce()
+
+	b.branches[0] = first
+	check(b.served[0].Close())
+	check(b.serveUntilReady(b.cluster.ServiceProfile(service), first.open(), keelwright.WithShards(1)))
+	must(first.db.Exec(`DROP USER former@localhost`))
+	if _, err := first.db.Exec(first.insert(customerIn(false))); err != nil {
+		t.Error(err)
+	}
+	_, err := first.db.Exec(first.insert(customerAt(shard.Slots)))
+	b.wantError(err, "belongs to another shard")
+}
+
+func TestThePostgresGuardFindsWhatTheStoreFindsOrIsNotAdded(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	first := b.branches[0].(sqlBranch)
+	must(first.db.Exec(`CREATE FUNCTION public.helper(int) RETURNS int LANGUAGE sql AS 'SELECT $1';
+		CREATE OR REPLACE FUNCTION keelwright_slot(deposits) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN helper($1.slot); END'`))
+	b.wantError(b.stores[0].(shard.Store).GuardRows(b.ctx()), "helper(integer) does not exist")
+	first.dsn += ",public"
+	check(first.open().(shard.Store).GuardRows(b.ctx()))
+	if _, err := first.db.Exec(first.insert(customerIn(false))); err != nil {
+		t.Error(err)
+	}
 }
