@@ -116,3 +116,60 @@ func TestAMajorityWithoutTheCommitOutweighsAMemberThatHasIt(t *testing.T) {
 		}
 	})
 }
+
+// Of four, D is down. B restarts from a disk that is old enough for its peers to notice, and so abstains.
+func TestAnEvenGroupCountsAnOldDiskThoughItHasBeenNoticed(t *testing.T) {
+	withOpenBug(t, "open-24", "B keeps its disk", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{members: 4})
+		r.backUp()
+		r.run(rigRetention / 2)
+		r.delay("A B C D", "Vote DirectVote")
+		r.submit("A")
+		r.down("B", "D")
+		if r.lose(); !isControl {
+			r.process("B").log = r.process("B").backup
+		}
+		r.up("B")
+		if r.run(5 * time.Second); !r.saw("port applies t1") && !r.saw("port discards t1") {
+			t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+		}
+	})
+}
+
+func TestAServiceThatIsDownAfterABlackoutKeepsNoLockOfAnother(t *testing.T) {
+	withOpenBug(t, "open-28", "vessel returns too", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.presumeAbort()
+		if r.up("port"); isControl {
+			r.up("vessel")
+		}
+		r.run(5 * time.Second)
+		r.require("port discards t1")
+	})
+}
+
+func TestALookupForAServiceThatDoesNotExistIsAnsweredByAMajority(t *testing.T) {
+	withOpenBug(t, "open-21", "C is up", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		m := protocol.Submit{Ops: []protocol.Op{{Service: "prot"}}}
+		m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+		if r.submits["t1"], r.names[m.ID] = m, "t1"; !isControl {
+			r.down("C")
+		}
+		r.lookUp()
+		r.requireAbortTold()
+	})
+}
+
+func TestAnOddGroupPrunesWhileAMemberIsAway(t *testing.T) {
+	withOpenBug(t, "limit-25", "C is up", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		if !isControl {
+			r.down("C")
+		}
+		id := r.submit("A")
+		if r.run(2 * rigRetention); !r.process("port").store.memory.isBelowFloor(protocol.Part{ID: id, Service: "port"}) {
+			t.Error("after twice the retention, port must still keep its record of the transaction")
+		}
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -244,5 +245,34 @@ func TestConnectionsWithNoCredentialAreBoundedAndDisplaceNoSession(t *testing.T)
 		}
 		client.Do(func(time.Duration) { client.endpoint.Send(peer, []byte{1}) })
 		receive(t, "an echo", echoes)
+	}
+}
+
+func TestADialerMovesToTCPWhenLargePacketsStopPassing(t *testing.T) {
+	t.Parallel()
+	for name, rule := range map[string]func(transport.Packet) bool{"control, all stop": allUDP, "small ones go on": largeUDP} {
+		t.Run(name, func(t *testing.T) {
+			if !strings.HasPrefix(name, "control") {
+				knownbug.MayFail(t, "core-1005")
+			}
+			s := newSite(t, nothing)
+			client, peer, _ := s.connect()
+			for client.overTCP(peer) {
+				peer = receive(t, "a session on UDP", client.connected)
+			}
+			s.drop(rule)
+			client.Do(func(time.Duration) { client.endpoint.Send(peer, make([]byte, 2000)) })
+			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); {
+				select {
+				case next := <-client.connected:
+					if client.overTCP(next) {
+						return
+					}
+				case <-time.After(100 * time.Millisecond):
+					client.Do(func(time.Duration) { client.endpoint.Send(peer, []byte{1}) })
+				}
+			}
+			t.Error("there is no session on TCP")
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
@@ -37,5 +38,22 @@ func TestASaturatedProcessWithManyServicesStillSettlesInTime(t *testing.T) {
 	}
 	if w.counters[toldRefused] == 0 {
 		t.Error("nothing was refused, so the load was too light to show anything")
+	}
+}
+
+// The process is five times as slow, so the first burst alone is more than it can finish in time.
+func TestASlowProcessIsNotGivenMoreThanItCanSettleInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "open-26")
+	w := calmWorld(t, func(p *plan) {
+		p.moreServices, p.jobTime, p.clientCount, p.sharedLocks = 23, 5*ms, 12, 1
+		p.epochs, p.retention = coreacceptor.DefaultEpochs, time.Hour
+	})
+	w.loading = true
+	for end := w.now + 8*time.Second; w.now < end; w.runFor(10 * ms) {
+		w.burst(10)
+	}
+	if backlog := w.stores[0].replicas[0].freeAt - w.now; backlog > settleTime {
+		t.Errorf("its backlog is %v", backlog)
 	}
 }

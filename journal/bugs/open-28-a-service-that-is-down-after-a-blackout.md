@@ -1,0 +1,9 @@
+# open-28. After a majority has restarted, a service that is down keeps the others' locks
+
+**Open.** Found by the audit. `TestAServiceThatIsDownAfterABlackoutKeepsNoLockOfAnother` (`internal/protocol`) shows it.
+
+**How it showed.** The last audit excused 303 such locks.
+
+**Cause.** [No acceptor can vouch](../silence-is-not-an-abort.md) that it has not lost a commit, and the absent service may have applied one.
+
+**Not yet tried.** We know of no way that keeps the safety against silently old disks.
