@@ -31,7 +31,7 @@ None of this was timed. The figures follow from the code.
 | Idle marks | Each idle process makes a synced write and a post every five seconds. A clean stop waits up to about a second for one more. |
 | Held parts stay listed | A `Held` with each mark that covers anything. A busy service's list is an epoch longer. |
 | Sampled commits | Up to 100 calls of `Confirm` a second in each process. |
-| Checked connections | Two more calls on each new connection to a service that keeps its own records. |
+| Checked connections | Three more calls on each new connection to a service that keeps its own records. |
 
 ## The checks
 

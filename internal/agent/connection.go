@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
 )
 
@@ -21,6 +22,8 @@ type checkedStore struct {
 	*Store
 	identity atomic.Uint64                   // the first that it gave
 	latest   atomic.Pointer[keelwright.Part] // the last that it said it had committed
+	mark     atomic.Pointer[keelwright.Part] // one just below the last mark that it took
+	service  atomic.Pointer[string]
 	wasDown  atomic.Bool
 	restarts atomic.Uint64 // that may have lost something
 }
@@ -48,6 +51,22 @@ func (s *checkedStore) Commit(ctx context.Context, p keelwright.Part) error {
 	err := s.Store.Commit(ctx, p)
 	if err == nil {
 		s.latest.Store(&p)
+	}
+	return err
+}
+
+// Confirm implements [keelwright.Store]. It notes a name under which the service may be asked for a mark.
+func (s *checkedStore) Confirm(ctx context.Context, p keelwright.Part) error {
+	s.service.CompareAndSwap(nil, &p.Service)
+	return s.Store.Confirm(ctx, p)
+}
+
+// Forget implements [keelwright.Store].
+func (s *checkedStore) Forget(ctx context.Context, floors []keelwright.Epoch) error {
+	err := s.Store.Forget(ctx, floors)
+	if service := s.service.Load(); err == nil && service != nil && len(floors) > 0 && protocol.SeriesID(floors[0].Series).IsMark() {
+		below := protocol.ID{Epoch: protocol.Epoch{Series: protocol.SeriesID(floors[0].Series), Number: floors[0].Number - 1}}
+		s.mark.Store(&keelwright.Part{Tx: below.Bytes(), Service: *service})
 	}
 	return err
 }
@@ -80,12 +99,16 @@ func (s *checkedStore) check(ctx context.Context, found *Store) error {
 		return fmt.Errorf("%w: the service has restarted with the store %016x in place of %016x, and has been given no work. Check its volume or its database",
 			keelwright.ErrWrongStore, identity, want)
 	}
-	if latest := s.latest.Load(); latest != nil {
-		err = found.Confirm(ctx, *latest)
+	for _, written := range []*atomic.Pointer[keelwright.Part]{&s.latest, &s.mark} {
+		if part := written.Load(); part != nil {
+			if err := found.Confirm(ctx, *part); err != nil && !errors.Is(err, keelwright.ErrForgotten) {
+				s.restarts.Add(1)
+				written.CompareAndSwap(part, nil) // the participant's check begins with a new mark
+			}
+		}
 	}
-	if s.wasDown.Load() || err != nil && !errors.Is(err, keelwright.ErrForgotten) {
+	if s.wasDown.Load() {
 		s.restarts.Add(1)
-		s.latest.Store(nil)
 		s.wasDown.Store(false)
 	}
 	return nil

@@ -10,4 +10,4 @@
 
 **Test.** `TestAServiceThatRestartsOnOtherDataIsCheckedBeforeItGetsWork`.
 
-**Cost.** Two calls for each new connection. A service that closes its connection after every reply pays that for each call, and is checked on the connection just before.
+**Cost.** Three calls for each new connection. A service that closes its connection after every reply pays that for each call, and is checked on the connection just before.
