@@ -47,7 +47,7 @@ type StoreMark struct {
 	// Filled in by the acceptor.
 	Judge   SeriesID // the writer who gave it its state, if that was another
 	Service string
-	Live    bool // in a Board: the writer is connected, and answers
+	Live    bool // in a Board: the writer is connected, and answers. In a Post: see [Post.KnowsNeighbours]
 }
 
 // Floor is the mark as a store keeps it.
@@ -156,6 +156,10 @@ type (
 	// Marks is a record of the log, and is how acceptors pass marks on.
 	Marks struct{ All []StoreMark }
 )
+
+// KnowsNeighbours reports whether the sender can tell another service's parts from its own in [Commits]. An earlier release
+// cannot, and never sets this field of its mark.
+func (p Post) KnowsNeighbours() bool { return p.Own.Live }
 
 func (Claim) message()    {}
 func (Bound) message()    {}

@@ -35,7 +35,7 @@ func (bd *binder) moveName(service string, from, to protocol.StoreID) {
 }
 
 func (bd *binder) neighbours(s *session) []string {
-	if len(s.Services) == 0 {
+	if len(s.Services) == 0 || s.post.Version > 0 && !s.post.KnowsNeighbours() {
 		return nil
 	}
 	names := bd.namesIn[bd.bindings[s.Services[0]].Store.Data()] // it is sent floors before it has made its claim
