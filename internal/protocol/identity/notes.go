@@ -46,9 +46,11 @@ func DrawnMark(cluster string, services []string, generation uint64, drawn uint3
 	return NamedMark(fmt.Sprint("the digits of ", uint64(NewWord(generation, 0).Mark(cluster, services).Series)), drawn)
 }
 
-// GenerationMark tells a store itself that a loss has been accepted.
-func GenerationMark(generation uint64) protocol.Epoch {
-	return NamedMark("the generation", uint32(min(generation, math.MaxInt32)))
+// GenerationMark tells a store itself that a loss has been accepted. Generations begin afresh in each cluster that it joins,
+// so the mark counts those too.
+func (t Tenure) GenerationMark(generation uint64) protocol.Epoch {
+	const perCluster = 1 << 12
+	return NamedMark("the generation", uint32(min(uint64(t.Marks()[0].Number-1)*perCluster+generation, math.MaxInt32)))
 }
 
 // ShardsMark is [Word.Mark] for a process that serves its store as a shard.
