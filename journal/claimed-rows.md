@@ -20,5 +20,13 @@ Four things were not as they first seemed.
 
 The store's own inserts skip the trigger and are checked together, since the trigger reads the held parts once for each row.
 
+**Cost.** This is the server's CPU in µs a part, from `BenchmarkParts` with 256 callers. The builds ran in turn on a busy machine, three times. The later one has the store's other fixes too. No table here refers to a claim, so the new trigger's own cost has not been measured.
+
+| a part has | `9d016a19` | `36ba51e1` |
+| --- | --- | --- |
+| a take and an insert | 71, 93, 87 | 89, 77, 85 |
+| a take and a claim | 95, 108, 119 | 141, 137, 152 |
+| a `Custom` | 211, 184, 185 | 238, 230, 237 |
+
 **What is left.** The replica role skips this trigger, as it skips the foreign key. A table has no guard between the making of its key and the next claim or `Migrate`, so that change of schema needs a pause like any other.
 A transaction that runs `SET CONSTRAINTS ALL IMMEDIATE`, and then defers one key by name, is checked only as it writes the child.
