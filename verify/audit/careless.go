@@ -60,12 +60,17 @@ func (e eavesdropper) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil || reply.StatusCode != http.StatusOK || rand.N(30) != 0 {
 		return reply, err
 	}
-	const payload = "0 " + book + " replayed"
-	replay := req.Clone(req.Context())
-	replay.Body, replay.ContentLength, replay.GetBody = io.NopCloser(bytes.NewBufferString(payload)), int64(len(payload)), nil
-	if answer, err := e.RoundTripper.RoundTrip(replay); err == nil {
-		answer.Body.Close()
-		e.record.add(event{Kind: replayed, Since: since, Service: e.service, Count: answer.StatusCode})
+	same, err := req.GetBody() // another body may be refused for that alone
+	if err != nil {
+		return reply, nil
+	}
+	for _, body := range []io.ReadCloser{same, io.NopCloser(bytes.NewBufferString("0 " + book + " replayed"))} {
+		replay := req.Clone(req.Context())
+		replay.Body, replay.ContentLength, replay.GetBody = body, -1, nil
+		if answer, err := e.RoundTripper.RoundTrip(replay); err == nil {
+			answer.Body.Close()
+			e.record.add(event{Kind: replayed, Since: since, Service: e.service, Count: answer.StatusCode})
+		}
 	}
 	return reply, nil
 }
