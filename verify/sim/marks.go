@@ -40,9 +40,6 @@ func (p *participant) Look(look coreparticipant.Look) {
 			p.job(0, func() {
 				s.syncThrough(through)
 				missing.Marks, missing.Parts = lackedMarks(s.floors, look.Marks), slices.DeleteFunc(slices.Clone(look.Parts), s.has)
-				for _, part := range missing.Parts {
-					p.lacked = append(p.lacked, hold{Part: part, since: p.w.now})
-				}
 			}, func() { p.machine.Looked(p.clock(), missing, ok) })
 		})
 	})
@@ -68,20 +65,8 @@ func lackedMarks(floors map[protocol.SeriesID]uint32, marks []protocol.Epoch) []
 	return slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Epoch) bool { return floors[mark.Series] >= mark.Number })
 }
 
-// mustRefuseWork reports whether some process lacks a part whose outcome nobody owes it yet. It cannot tell that from a lost commit.
-func (w *world) mustRefuseWork() bool {
-	for _, s := range w.stores {
-		for _, p := range s.replicas {
-			for _, h := range p.lacked {
-				asks := wait{t: w.byID[h.ID], since: h.since, waiters: []*process{p.process}, bareID: true}
-				if p.up() && asks.t != nil && p.machine.Awaits() != "" && !p.machine.MayBegin() && p.machine.Lacks(h.Part) && w.owedSince(asks) > w.now {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
+// outcomeWait is how long a newcomer waits to hear whether a part that its store lacks has committed.
+const outcomeWait = 2 * time.Second
 
 // checkServed follows each turn of a process whose store claims its names.
 func (p *participant) checkServed() {
@@ -96,6 +81,9 @@ func (p *participant) checkServed() {
 	p.checkLostKeys()
 	if p.spoke || !p.machine.SpeaksForItsServices() {
 		return
+	}
+	if s.lostACommit && !slices.ContainsFunc(s.replicas, hasWord) && p.w.now < p.born+outcomeWait/2 {
+		p.w.violate("one name has one store", "%s has lost a commit, and is served without an operator's word", p.name)
 	}
 	p.spoke, s.servedIn = true, max(s.servedIn, p.word+1)
 }

@@ -14,7 +14,6 @@ import (
 // A participant runs the protocol's jobs on a model store, as the SDK's Serve does on a real one.
 type participant struct {
 	*process
-	lacked []hold // the parts that its looks have not found, in this life
 	hosting
 	store   *store
 	machine *coreparticipant.Participant
@@ -124,7 +123,9 @@ func (p *participant) Interrupt(part protocol.Part) {
 
 func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 	w := p.w
-	if !slices.Contains(p.store.services, part.Service) { // a thief has claimed this store's number, so its parts pass for a neighbour's
+	// A thief has claimed this store's number, so its victim's parts pass for a neighbour's. The SDK only notes those.
+	if part.Service == w.stolen && !slices.Contains(p.store.services, w.stolen) && p.machine.Lacks(part) {
+		w.tell(p.name, w.byID[part.ID], outcome)
 		p.job(0, func() {}, func() { p.machine.Finished(p.clock(), part, true) })
 		return
 	}
