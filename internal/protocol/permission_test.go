@@ -240,3 +240,49 @@ func TestALostCommitIsFoundThoughItsTablesWentBackBetweenTwoMarks(t *testing.T) 
 		}
 	}
 }
+
+func TestNoVoteRestsOnAStandbyThatHasYetToBeChecked(t *testing.T) {
+	t.Parallel()
+	for _, failsOver := range []bool{false, true} {
+		c, data := afterADeath(1)
+		n, part, vetoed := c.serveVolume(data, 0), nthPart(1), false
+		p := n.Machine.(*participant.Participant)
+		c.heal()
+		if c.hand(c.acceptors[0], n, protocol.Inquiry{ID: part.ID, Service: part.Service}); failsOver {
+			p.FailedOver()
+		}
+		n.marker.hangs = true
+		p.Recovered(c.now, part, protocol.Record{State: protocol.PartVetoed}, true)
+		n.step()
+		p.Synced(c.now)
+		c.loses = func(m protocol.Message) bool {
+			_, is := m.(protocol.Report)
+			vetoed = vetoed || is
+			return is
+		}
+		if c.heal(); vetoed == failsOver {
+			t.Errorf("whether the store has failed over is %t, and so is whether its veto is sent", failsOver)
+		}
+	}
+}
+
+// The part was prepared, and its sync was under way, when the server was resumed from a snapshot.
+func TestNoVoteRestsOnAPartThatAnOutageHasLost(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		c, data := afterADeath(1)
+		n, part := c.serveVolume(data, 0), nthPart(1)
+		p := n.Machine.(*participant.Participant)
+		c.heal()
+		c.offer(c.acceptors[0], n, part)
+		if p.Prepared(c.now, part, nil); !lost {
+			data[seriesOf(part)] = 1
+		}
+		p.Reviewed(c.now, nil, false)
+		p.Reviewed(c.now, nil, true)
+		c.heal()
+		if p.Synced(c.now); c.isAYesInFlight() == lost {
+			t.Errorf("whether the part is lost is %t, and so is whether it votes prepared", lost)
+		}
+	}
+}

@@ -176,14 +176,12 @@ var identityBugs = []bug{
 	}},
 	{"vote-before-the-recheck", "A process votes after a failover, before it has been admitted again.", []edit{
 		{protocol, "!p.inSync && !p.Rechecking() &&", "!p.inSync &&"},
-		{protocol, "s.beganAt < p.failedOverAt && !p.sharing.cleared", "false"}, // which would stop that vote too
 	}},
 	{"old-server-votes", "A job that ran before a failover, and reports after the check, votes prepared.", []edit{
 		{protocol, "p.failedOverAt = p.Now + 1", ""},
 	}},
 	{"lost-part-voted-for", "A part that a failover has lost before its vote still votes prepared.", []edit{
 		{protocol, "local.state == syncing {", "false {"},
-		{protocol, "s.beganAt < p.failedOverAt && !p.sharing.cleared", "false"}, // which would stop that vote too
 	}},
 
 	// Every part names its cluster.
