@@ -27,7 +27,7 @@ None of this was timed. The figures follow from the code.
 | change | cost |
 | --- | --- |
 | Every group checks before work begins | While any group lacks a majority, a process that starts or fails over refuses work. Parts under way at a failover may abort. |
-| No wait overrides a doubt | The same holds while a voted part that the store lacks is undecided, though it may have aborted. One of about 1,050 simulated runs met that: seed 13000700110, with two bad disks and two members down in a group of six. |
+| No wait overrides a doubt | The same holds while a voted part that the store lacks is undecided, though it may have aborted. One of about 1,050 simulated runs [met that](bugs/part-1103-an-untold-abort-holds-up-new-work.md): seed 13000700110, with two bad disks and two members down in a group of six. |
 | Idle marks | Each idle process makes a synced write and a post every five seconds. A clean stop waits up to about a second for one more. |
 | Held parts stay listed | A `Held` with each mark that covers anything. A busy service's list is an epoch longer. |
 | Sampled commits | Up to 100 calls of `Confirm` a second in each process. |

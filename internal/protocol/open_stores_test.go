@@ -109,3 +109,22 @@ func TestAStoreIsGivenOnlyTheFloorsThatHaveRisen(t *testing.T) {
 		}
 	})
 }
+
+// One acceptor had accepted the commit, which was outbid. The store has rightly discarded its part, and has lost nothing.
+func TestAServiceThatRestartsWorksThoughAnOldAbortCannotBeTold(t *testing.T) {
+	withAndWithout(t, "part-1103", func(t *testing.T, untold bool) {
+		c, data := afterADeath(1)
+		part := nthPart(1)
+		c.accept(part, c.acceptors[0])
+		c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
+		n := c.serveVolume(data, 0)
+		if c.settle(c.stores, c.acceptors[:2]); !untold {
+			c.hand(c.acceptors[0], n, protocol.Decision{ID: part.ID, Outcome: protocol.Aborted})
+			n.Machine.(*participant.Participant).Finished(c.now, part, true)
+		}
+		c.pass(10 * time.Second)
+		if began, refusal := c.offer(c.acceptors[0], n, nthPart(2)); !began {
+			t.Errorf("new work is refused: %s", refusal)
+		}
+	})
+}
