@@ -89,3 +89,27 @@ func TestNoMistakeOfACallerMakesACommittedKeyLookFree(t *testing.T) {
 		}
 	}
 }
+
+// The function uses its own context where that cannot join, and ignores the error.
+func TestARefusalOfTheFunctionsOwnContextAbortsTheTry(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	db, _ := w.open("desk")
+	earlier := must(db.BeginTx(outside, nil))
+	defer earlier.Rollback()
+	for name, slip := range map[string]func(context.Context) error{
+		"Commit": func(ctx context.Context) error { return second(w.client.Commit(ctx, keelwright.Op{Service: "desk"})) },
+		"Run": func(ctx context.Context) error {
+			return second(w.client.Run(ctx, func(context.Context) error { return nil }))
+		},
+		"an earlier Tx": func(ctx context.Context) error { return second(earlier.ExecContext(ctx, `SELECT 1`)) },
+	} {
+		err := w.run(func(ctx context.Context) error {
+			defer slip(ctx)
+			return record(ctx, db, "half")
+		})
+		if !errors.Is(err, keelwright.ErrAborted) {
+			t.Errorf("after %s was refused, Run gave %v", name, err)
+		}
+	}
+	w.want(&service{db: db}, "")
+}
