@@ -126,7 +126,7 @@ func TestTriesThatFailBeforeTheyAreSubmittedAreCountedAndExplained(t *testing.T)
 		}
 	}
 	s.get(metrics, http.StatusOK, `keelwright_failed_tries_total{acceptor="0",cause="failed",group="0",participant="billing"} 20`+"\n")
-	s.eventually("why -p c/admin.toml --service billing --outcome aborted", "billing: failed")
+	s.eventually("why -p c/admin.toml --service billing --outcome aborted", "billing: failed\n")
 	s.ok("status --json -p c/admin.toml", `"failed_tries": 20`)
 
 	// A call over HTTP that does not join counts against the service that it was meant for.
