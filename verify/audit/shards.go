@@ -177,8 +177,13 @@ func shardRestored(r *rig) {
 	r.resume(r.clients[0], stranger)
 	r.sleep(4, 5)
 	since := now()
-	// A SQL store cannot show that nothing wrote to it before it was served, so its stale rows go only on an operator's word.
-	r.startMover("repair", shards[0], "--shards", "3", fmt.Sprint("--discard=", r.Stores[shards[0]] != "embedded"))
+	r.startMover("repair", shards[0], "--shards", "3")
+	if r.Stores[shards[0]] != "embedded" { // which alone can show that nothing wrote to it before it was served
+		r.await("the repair to stop for the rows that it cannot show to be stale", func() bool {
+			return r.processes[mover].exited() && strings.Contains(r.log(mover), "--discard")
+		})
+		r.startMover("repair", shards[0], "--shards", "3", "--discard")
+	}
 	r.reap(mover, 4*patience)
 	r.record.add(event{Kind: repaired, Node: shards[0], Since: since})
 	r.sleep(7, 8)
