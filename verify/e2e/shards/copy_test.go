@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -195,4 +196,23 @@ func TestLeftoversThatOutlastALeaseAreDeletedInSmallerBatches(t *testing.T) {
 	must(b.branches[0].(sqlBranch).db.Exec(`CREATE OR REPLACE FUNCTION keelwright_delete_slots(first int, last int) RETURNS void LANGUAGE sql AS
 		'SELECT pg_sleep(6) WHERE first <= 1022 AND last >= 1023'`)) // which the second move takes together
 	check(b.mover().Spread(b.ctx(), 2))
+}
+
+func TestTheGuidesColumnHasEachKeysSlot(t *testing.T) {
+	t.Parallel()
+	alter := regexp.MustCompile(`ALTER TABLE accounts .*;`).Find(must(os.ReadFile("../../../docs/guides/shards.md")))
+	for _, kind := range []localdb.Kind{localdb.MariaDB, localdb.MySQL} {
+		t.Run(string(kind), func(t *testing.T) {
+			db := onServer(kind)(t).(sqlBranch).db
+			must(db.Exec(`CREATE TABLE accounts (customer VARCHAR(64) CHARACTER SET utf8mb4 PRIMARY KEY)`))
+			must(db.Exec(string(alter)))
+			for _, customer := range []string{customerAt(1), customerAt(shard.Slots), "müller"} {
+				var slot int
+				must(db.Exec(`INSERT INTO accounts (customer) VALUES (?)`, customer))
+				if check(db.QueryRow(`SELECT slot FROM accounts WHERE customer = ?`, customer).Scan(&slot)); slot != int(shard.Of(customer)) {
+					t.Errorf("%s has the slot %d, and should have %d", customer, slot, shard.Of(customer))
+				}
+			}
+		})
+	}
 }
