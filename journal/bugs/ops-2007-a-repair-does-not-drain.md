@@ -6,7 +6,7 @@
 
 **Cause.** A move drains a slot before it gives it up, and a repair did not.
 
-**Fix.** A SQL store drains such a slot before it deletes its rows.
+**Fix.** A SQL store drains such a slot before it deletes its rows. The script was rerun with its table declared, and with the repair running beside `force`.
 
 **Test.** `TestLeftoverRowsAreNotCalledGoneWhileATransactionMayAddOne` (`verify/e2e/shards`).
 
