@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug found since `df0bf7a`: how it showed, its cause, the fix, its test and what the fix cost.
-The open ones are in [the known issues](../../docs/reference/known-issues.md). [Earlier bugs](../earlier-bugs.md) are in one table.
+The open ones are in [the known issues](../../README.md#known-issues). [Earlier bugs](../earlier-bugs.md) are in one table.
 
 | id | what went wrong | state |
 | --- | --- | --- |
@@ -77,7 +77,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [part-61](part-61-an-update-outlived-an-abort.md) | The embedded store's `Update` committed at once inside a transaction | fixed |
 | [part-200](part-200-an-acknowledged-event-could-be-lost.md) | An acknowledged event could be lost | fixed |
 | [part-201](part-201-kafkapub-ignored-its-deadline.md) | The Kafka publisher ignored its deadline | fixed |
-| [part-300](part-300-a-part-from-before-a-split.md) | `Await` may not confirm a part from before its service was split | open |
+| [part-300](part-300-a-part-from-before-a-split.md) | `Await` may not confirm a part from before its service was split | fixed |
 | [ops-1](ops-1-an-interrupted-replace.md) | An interrupted `replace` later stopped a healthy acceptor | fixed |
 | [ops-2](ops-2-a-third-disk-of-five.md) | In a group of five, `replace` gave away a third disk | fixed |
 | [ops-3](ops-3-a-later-archive-format.md) | An acceptor deleted an archive in a later Pebble format | fixed |
@@ -507,7 +507,7 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |
-| [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | fixed |
+| [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | open |
 | [check-30](check-30-maintenance-that-begins-during-a-review.md) | Maintenance that began during a review kept a dead replica's parts held for ten seconds | fixed |
 | [check-31](check-31-one-failure-of-a-keys-store.md) | A passing failure of a key's store made a repeat *unknown* | fixed |
 | [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | a limit |
@@ -613,3 +613,64 @@ The open ones are in [the known issues](../../docs/reference/known-issues.md). [
 | [user-1002](user-1002-zones-that-differ-in-case.md) | `@east` and `@East` counted as two zones | fixed |
 | [user-1003](user-1003-a-space-became-part-of-an-address.md) | A space after a comma in `--acceptors` became part of the address | fixed |
 | [user-1004](user-1004-a-key-in-another-case-replaced-the-first.md) | A TOML key that was repeated in another case replaced the first | fixed |
+| [case-1001](case-1001-a-move-changes-values.md) | `shard add` changes committed values and deletes the originals | fixed |
+| [case-1002](case-1002-events-pass-each-other-in-a-move.md) | After a move, a key's newer event is published before its older ones | open |
+| [case-1007](case-1007-one-large-row.md) | One large row makes `shard add` try for ever | fixed |
+| [case-1008](case-1008-a-missing-grant-blames-the-data.md) | In MySQL, a missing `XA_RECOVER_ADMIN` was reported as damaged data | fixed |
+| [core-1005](core-1005-large-packets-stop-in-mid-session.md) | If UDP stops passing large packets in mid-session, nobody moves to TCP | open |
+| [core-2101](core-2101-a-quick-restart-before-any-commit.md) | A quick restart on a backup went unchecked until the agent had seen a commit | fixed |
+| [core-2102](core-2102-no-leap-after-a-move.md) | After a move to another cluster, a restored ledger reused its indexes | fixed |
+| [core-2103](core-2103-an-old-service-got-a-neighbours-parts.md) | A service of the earlier release stopped for a neighbour's parts | fixed |
+| [lang-2008](lang-2008-a-pool-behind-a-pooler.md) | With a library's pool behind PgBouncer, a vote of no can leave a session read-only | open |
+| [lang-2106](lang-2106-an-ignored-nested-transaction.md) | In Go, a function that ignored the refusal of a nested transaction committed without it | fixed |
+| [limit-1](limit-1-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
+| [limit-5](limit-5-rows-under-the-wrong-tenant.md) | Joined PostgreSQL work committed rows under the wrong tenant | fixed |
+| [limit-8](limit-8-a-migration-strands-an-abort.md) | A migration of a reservation's table can keep an aborted part held | open |
+| [limit-10](limit-10-a-handlers-locks-end-early.md) | In MariaDB, a handler's locks could end before the outcome | open |
+| [limit-22](limit-22-another-shard-key.md) | A changed `WithShardKey` leaves rows in the wrong shard | fixed |
+| [limit-25](limit-25-nothing-is-pruned-while-a-member-is-away.md) | While an odd group's acceptor is away, nothing is pruned | open |
+| [limit-27](limit-27-a-killed-move.md) | A killed `shard add` needs a person | fixed |
+| [open-4](open-4-a-part-with-no-origin.md) | An abort of a part that `28b0bb78` made can delete another row after a rewrite | open |
+| [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passes some of the reservations' guards | open |
+| [open-6](open-6-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
+| [open-7](open-7-old-programs-at-a-split.md) | A program of `28b0bb78` that remains after a split can be answered wrongly | open |
+| [open-11](open-11-a-setting-that-no-text-shows.md) | A setting that no text shows could commit another value than the plain database | fixed |
+| [open-16](open-16-a-harmless-pause-of-triggers.md) | An aborted reservation stays held if triggers were disabled for a moment | open |
+| [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` cannot abort a claim with routines that it made after `Migrate` | open |
+| [open-21](open-21-a-lookup-for-no-service-waits.md) | A lookup whose first service does not exist gets no answer | open |
+| [open-24](open-24-a-noticed-old-disk-loses-its-vote.md) | In an even group, an old disk that is noticed keeps locks beside a majority | open |
+| [open-26](open-26-more-is-admitted-than-can-be-finished.md) | A process is given more than its store can finish in five seconds | open |
+| [open-28](open-28-a-service-that-is-down-after-a-blackout.md) | After a majority has restarted, a service that is down keeps the others' locks | open |
+| [open-33](open-33-a-first-move-holds-up-work.md) | A SQL service's first move holds up its other work | open |
+| [open-34](open-34-slow-moves-in-mariadb.md) | Under load, `shard add` is slow in MariaDB | open |
+| [open-35](open-35-a-killed-move-leaves-slots-closed.md) | A killed `shard add` leaves slots closed | fixed |
+| [open-36](open-36-a-handler-finds-no-shard.md) | A handler's joined call finds no other shard while the first is down | open |
+| [ops-2001](ops-2001-upgraded-keys-stay-behind.md) | A move leaves an upgraded store's keys behind | fixed |
+| [ops-2002](ops-2002-a-first-shard-as-the-whole.md) | In a new cluster, a first shard without its setting serves as the whole service | fixed |
+| [ops-2003](ops-2003-a-rerun-deletes-the-only-copy.md) | After its target is restored, `shard add` deletes the only copy of a slot's rows | fixed |
+| [ops-2005](ops-2005-a-move-stops-a-neighbour.md) | A first move stops another service in the same store | open |
+| [ops-2007](ops-2007-a-repair-does-not-drain.md) | A repair does not wait for a restored shard's held parts | fixed |
+| [ops-2008](ops-2008-a-generation-without-the-setting.md) | A restored first shard without `KEELWRIGHT_SHARDED` serves as the whole service | open |
+| [outside-1007](outside-1007-a-collation-garbles-keys.md) | In MariaDB, a connection's collation garbled keys, results and events | fixed |
+| [outside-1008](outside-1008-the-fence-reads-another-slot.md) | In MariaDB, a connection's collation makes a move lose rows | fixed |
+| [part-1103](part-1103-an-untold-abort-holds-up-new-work.md) | An old abort that cannot be told holds up a restarted service | open |
+| [shard-1001](shard-1001-an-update-at-a-refused-shard.md) | A restored embedded shard confirms an `Update` before it is refused | fixed |
+| [shard-1002](shard-1002-a-write-to-another-slot.md) | A move loses a write to another slot's row | fixed |
+| [shard-1003](shard-1003-a-trigger-cannot-see-the-doubt.md) | A restored SQL shard takes outside writes, and the repair deletes them | fixed |
+| [shard-1004](shard-1004-a-replica-outlives-a-restore.md) | A replica that outlives a lossy failover serves slots that were given away | fixed |
+| [shard-1006](shard-1006-restored-into-a-new-cluster.md) | Shards that are restored into a new cluster doubt nothing | fixed |
+| [shard-1007](shard-1007-emptied-slots-are-not-named.md) | A repair opens slots without their rows, and never names them | fixed |
+| [shard-1008](shard-1008-a-lost-disk-comes-back.md) | A repair deletes the rows of a disk that comes back after a later move | fixed |
+| [shard-1009](shard-1009-a-transaction-from-before-the-split.md) | A move loses a write whose database transaction began before the split | fixed |
+| [shard-1010](shard-1010-joined-calls-go-to-a-dead-shard.md) | A client's joined calls never reach a slot's new owner while the former is down | fixed |
+| [shard-1011](shard-1011-await-across-a-move-and-a-restore.md) | After a restore across a move, `Await` misjudges what was lost | open |
+| [shard-1012](shard-1012-a-refused-split.md) | A refused split changes an embedded store, so that `Update` fails | fixed |
+| [shard-2101](shard-2101-a-foreign-key-reaches-a-row-that-stays.md) | A foreign key's action changes a row whose slot stays | fixed |
+| [shard-2102](shard-2102-the-first-shards-backup-of-an-emptied-slot.md) | A repair deletes the first shard's backup of a slot that was emptied | fixed |
+| [shard-2103](shard-2103-the-guards-user-is-dropped.md) | Every write fails once the user that made the guard is dropped | fixed |
+| [shard-2104](shard-2104-a-later-table-has-no-guard.md) | A table that is declared after the split has no guard | fixed |
+| [shard-2105](shard-2105-a-deletion-outlasts-its-lease.md) | A large deletion outlasts its lease, and is tried for ever | fixed |
+| [shard-2106](shard-2106-the-guard-lacks-a-schema.md) | The guard fails every write if `keelwright_slot` uses another schema | fixed |
+| [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | open |
+| [sql-1017](sql-1017-sold-out-of-what-a-custom-held.md) | `Take` said "sold out" of stock that a `Custom` only held | fixed |
+| [user-1007](user-1007-gorm-upsert-ids.md) | With the guide's GORM line for MariaDB, an upsert returned other rows' ids | fixed |
