@@ -23,7 +23,8 @@ func Postgres(ctx context.Context, db *sql.DB) (upgraded bool, err error) {
 		return false, err
 	}
 	defer tx.Rollback()
-	if _, err := tx.ExecContext(ctx, `SET LOCAL synchronous_commit = on`); err != nil {
+	// A second run must wait before it locks keelwright_format, which the first will alter.
+	if _, err := tx.ExecContext(ctx, `SET LOCAL synchronous_commit = on; SELECT pg_advisory_xact_lock(to_regclass('keelwright_format')::oid::bigint)`); err != nil {
 		return false, err
 	}
 	var countHeld, change string
