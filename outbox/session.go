@@ -103,11 +103,11 @@ func (s session) number(ctx context.Context, query string) (int64, error) {
 	return n.Int64, err
 }
 
-// durably repeats a write until nothing has interrupted its wait for the synchronous standby. The write reports whether it changed anything.
-func (s session) durably(ctx context.Context, write func() (bool, error)) (wrote bool, err error) {
+// awaitStandby repeats a write until nothing has interrupted its wait for the disk and the synchronous standby.
+func (s session) awaitStandby(ctx context.Context) error {
 	before, err := s.interruptions(ctx, s)
 	for err == nil {
-		if wrote, err = write(); !wrote {
+		if _, err = s.exec(ctx, s.flush); err != nil {
 			break
 		}
 		var after string
@@ -116,7 +116,7 @@ func (s session) durably(ctx context.Context, write func() (bool, error)) (wrote
 		}
 		before = after
 	}
-	return wrote, err
+	return err
 }
 
 // semiSyncInterruptions fails if the server has given up waiting for its standby. MariaDB also gives up

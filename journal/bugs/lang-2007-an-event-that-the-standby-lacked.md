@@ -8,7 +8,7 @@
 
 **Cause.** With `AFTER_COMMIT`, others can read a commit before the standby has it. In PostgreSQL they can if the commit did not wait.
 
-**Fix.** Between reading a batch and sending it, the relay renews its lease, and logs are copied in order. In PostgreSQL that write has `synchronous_commit = on`. In MariaDB and MySQL it counts only if replication has not fallen back, and in MariaDB only if no `KILL` came meanwhile.
+**Fix.** Between reading a batch and sending it, the relay commits a write, and logs are copied in order. In PostgreSQL that write has `synchronous_commit = on`. In MariaDB and MySQL it counts only if replication has not fallen back, and in MariaDB only if no `KILL` came meanwhile.
 If an operator cancels that very wait in PostgreSQL, the server says so only in a warning, which `database/sql` does not show, and the batch is sent.
 
 **Test.** `TestNoEventIsPublishedBeforeTheStandbyHasIt` (`verify/e2e/outbox`).

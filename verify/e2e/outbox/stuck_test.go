@@ -122,3 +122,30 @@ func TestNoEventIsPublishedBeforeTheStandbyHasIt(t *testing.T) {
 		})
 	}
 }
+
+// Otherwise relays whose reads are slow could take the lease from each other for ever.
+func TestARelayPublishesWhatItHasReadThoughItsLeaseHasRunOut(t *testing.T) {
+	t.Parallel()
+	server, err := localdb.New(localdb.Postgres)
+	check(t, err)
+	defer server.Close()
+	db, err := server.Open("")
+	check(t, err)
+	defer db.Close()
+	box, err := outbox.Open(t.Context(), db)
+	check(t, err)
+	add(t, db, box, outbox.Event{Topic: "booked", Key: "slow"})
+	gate, err := db.BeginTx(t.Context(), nil)
+	check(t, err)
+	defer gate.Rollback()
+	_, err = gate.Exec(`LOCK keelwright_outbox`)
+	check(t, err)
+	var b broker
+	defer relay(box, b.publish)()
+	for reading := false; !reading; time.Sleep(5 * time.Millisecond) {
+		check(t, db.QueryRow(`SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)`).Scan(&reading))
+	}
+	_, err = gate.Exec(`UPDATE keelwright_relay SET holder = 'another', expires = now() + interval '1 hour'`)
+	check(t, errors.Join(err, gate.Commit()))
+	b.await(t, "slow", 1, 10*time.Second)
+}
