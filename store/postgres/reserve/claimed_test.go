@@ -238,3 +238,22 @@ func TestAnAbortRemovesNoCommittedWrite(t *testing.T) {
 	h.wantNumber(`SELECT count(*) FROM keelwright_held`, 0)
 	h.wantNumber(`SELECT (SELECT sum(n) FROM quays) + (SELECT count(*) FROM fees)`, committed.Load())
 }
+
+// 9d016a19 refuses a table with a deferred trigger of any other name, and may still be running.
+func TestOneDeferredTriggerGuardsAllOfATablesKeys(t *testing.T) {
+	claims := &reserve.Unique{Table: "tickets", Key: []string{"id"}}
+	h := emptyHarbor(t)
+	h.Do(quayTable, `CREATE TABLE tickets (id int PRIMARY KEY); CREATE TABLE notes (body text, quay int REFERENCES quays INITIALLY DEFERRED);
+		CREATE TABLE fees (quay int REFERENCES quays INITIALLY DEFERRED, ticket int REFERENCES tickets INITIALLY DEFERRED) PARTITION BY LIST (quay);
+		CREATE TABLE rest PARTITION OF fees DEFAULT`)
+	h.serve(func(hold *reserve.Hold, id string) { claimQuay(hold, id); hold.Claim(claims, id) }, quays, claims)
+	h.wantNumber(`SELECT count(*) FROM pg_trigger WHERE tgrelid = 'fees'::regclass AND tginitdeferred AND NOT tgisinternal AND tgname <> 'keelwright_guard'`, 0)
+	for n, column := range []string{"fees (quay)", "fees (ticket)", "notes (quay)"} {
+		app, err := h.Begin()
+		h.ok(err)
+		defer app.Rollback()
+		_, err = app.Exec(fmt.Sprintf(`INSERT INTO notes DEFAULT VALUES; INSERT INTO fees DEFAULT VALUES; INSERT INTO %s VALUES (%d)`, column, n))
+		h.ok(err, h.send(n, fmt.Sprint(n)))
+		h.want(app.Commit(), errFailed, heldNow)
+	}
+}

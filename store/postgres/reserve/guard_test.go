@@ -330,3 +330,14 @@ func TestAnAbortAddsNothingToASoldOutRowWhoseUnitHasChanged(t *testing.T) {
 		t.Errorf("the abort succeeded, and left %d where there should be 300", free)
 	}
 }
+
+// The writer read 10, and sells one. So has a part since.
+func TestAStaleWriteIsRefusedThoughItChangesNothing(t *testing.T) {
+	cranes := &reserve.Counter{Table: "quays", Column: "cranes", Key: []string{"id"}}
+	h := emptyHarbor(t)
+	h.Do(quayTable, `ALTER TABLE quays ADD cranes int, ADD version int; INSERT INTO quays VALUES (1, 10, 10, 10)`)
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Take(quayRoom, 1, 1); hold.Take(cranes, 1, 1) }, quayRoom, cranes)
+	h.ok(h.send(1, ""))
+	h.want(h.try(adding(-1)+`UPDATE quays SET n = 9, version = 9`), errFailed, "keelwright.difference")
+	h.Do(adding(-1)+`UPDATE quays SET cranes = cranes - 1`, adding(0)+`UPDATE quays SET version = 11`) // the controls
+}

@@ -77,8 +77,14 @@ BEGIN
 			END IF;
 			RETURN NULL;
 		ELSIF current_setting('keelwright.difference', true) <> '' THEN
-			IF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}} AND (NEW.{{.Column}}::numeric - OLD.{{.Column}}
+			IF {{literal .Table}}::regclass IS NOT NULL AND (NEW.{{.Column}}::numeric - OLD.{{.Column}}
 				= substring(current_setting('keelwright.difference') FROM '^[-+]?[0-9]*[.]?[0-9]+$')::numeric) IS NOT TRUE THEN
+				-- A stale value may equal the present one. So the column may stay as it is only if another counter, which some pin names, has changed.
+				IF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS NOT DISTINCT FROM OLD.{{.Column}} AND EXISTS (
+					SELECT FROM jsonb_each(to_jsonb(NEW)) AS c, pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid WHERE c.value <> to_jsonb(OLD) -> c.key
+					AND g.tgrelid = TG_RELID AND starts_with(g.tgname, 'keelwright_guard_pin_') AND strpos(p.prosrc, '.' || c.key || '(') > 0) THEN
+					RETURN NULL;
+				END IF;
 				RAISE serialization_failure USING MESSAGE = format('the write would not change %s by %s, as keelwright.difference says, and could lose reservations: '
 					'add to the column or subtract from it in one statement', {{literal .Label}}, current_setting('keelwright.difference'));
 			END IF;

@@ -7,7 +7,7 @@ deferred has a second trigger, which waits for the commit. They read the keys fr
 */}}
 
 {{define "referrers' function"}}
-CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_ref() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_ref_check(line record, referrer regclass, is_late boolean) RETURNS void LANGUAGE plpgsql SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
 #variable_conflict use_variable
 DECLARE
 	any_held boolean;
@@ -17,22 +17,22 @@ BEGIN
 	{{- with .Effect}}
 	any_held := EXISTS (SELECT FROM {{template "held uses" .}} WHERE {{template "is another part"}});
 	IF NOT any_held AND current_setting('transaction_isolation') = 'read committed' THEN
-		RETURN NULL;
+		RETURN;
 	END IF;
 	FOR one IN SELECT con.confrelid::regclass AS parent, {{template "refers" "true"}} AS equal,
 			{{template "refers" (printf "t.attname = ANY (%s)" (literals .KeyNames))}} AS equal_in_key,
-			(SELECT relkind = 'p' FROM pg_class WHERE oid = con.confrelid) AND (NOT con.condeferrable OR TG_ARGV[0] = 'deferred') AS checked_in_partitions,
+			(SELECT relkind = 'p' FROM pg_class WHERE oid = con.confrelid) AND (NOT con.condeferrable OR is_late) AS checked_in_partitions,
 			(SELECT string_agg(format('ours.%I', attname), ', ') FROM pg_attribute WHERE attrelid = con.conrelid AND attnum = ANY (con.conkey)) AS referring
-		FROM pg_constraint con WHERE con.conrelid = TG_RELID AND con.contype = 'f' AND coalesce(pg_partition_root(con.confrelid), con.confrelid) = {{.Root}}
+		FROM pg_constraint con WHERE con.conrelid = referrer AND con.contype = 'f' AND coalesce(pg_partition_root(con.confrelid), con.confrelid) = {{.Root}}
 		AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = con.conparentid AND whole.conrelid = con.conrelid)
 	LOOP
 		-- The server looks for a partitioned parent outside the snapshot. The log in the snapshot says nothing of a newer row.
 		IF one.checked_in_partitions AND current_setting('transaction_isolation') <> 'read committed' THEN
 			EXECUTE format('SELECT num_nulls(%s) > 0 OR EXISTS (SELECT FROM %s AS theirs WHERE %s FOR KEY SHARE) FROM (SELECT ($1).*) AS ours', one.referring, one.parent, one.equal)
-			INTO ok USING NEW;
+			INTO ok USING line;
 			IF NOT ok THEN
 				RAISE serialization_failure USING MESSAGE = format('%s refers to a row of %s that is newer than this snapshot, and may be held by a Keelwright transaction: try again',
-					TG_TABLE_NAME, one.parent);
+					referrer, one.parent);
 			END IF;
 		END IF;
 		CONTINUE WHEN NOT any_held;
@@ -41,30 +41,51 @@ BEGIN
 			WHERE {{template "is another part"}} AND {{template "may yet abort"}} AND EXISTS (SELECT FROM ${{$.Name}}_$ || CASE WHEN row_security_active({{literal .Table}}::regclass)
 			THEN ${{$.Name}}_$(SELECT {{range $i, $v := .Key}}{{if $i}}, {{end}}w.k{{$i}} AS {{.Column}}{{end}}) AS theirs WHERE ${{$.Name}}_$ || coalesce(one.equal_in_key, 'true')
 			ELSE ${{$.Name}}_$(SELECT t.* FROM {{.Rows}} t WHERE {{template "matches" .}}) AS theirs WHERE ${{$.Name}}_$ || one.equal END || '))'
-		INTO ok USING NEW;
+		INTO ok USING line;
 		IF NOT ok THEN
 			{{template "refuse reference" .}};
 		END IF;
 	END LOOP;
-	RETURN NULL;
+	RETURN;
 EXCEPTION WHEN undefined_table OR undefined_column OR undefined_function OR undefined_object OR data_exception THEN
 	IF any_held THEN -- as for the row itself, after its table or its key has been renamed
 		{{template "refuse reference" .}};
 	END IF;
-	RETURN NULL;
+	RETURN;
 	{{- end}}
+END ${{.Name}}$;
+
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_ref() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${{.Name}}$
+BEGIN
+	PERFORM {{.Schema}}.{{.Name}}_ref_check(NEW, TG_RELID, false);
+	RETURN NULL;
+EXCEPTION WHEN invalid_schema_name THEN -- a guard that is out of date must not stop the application
+	RETURN NULL;
+END ${{.Name}}$;
+
+{{/* A table has one deferred trigger for all its guards, since 9d016a19 refuses one with any name but keelwright_guard. */ -}}
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_late() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${{.Name}}$
+DECLARE
+	guard regproc;
+BEGIN
+	FOR guard IN SELECT tgfoid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = TG_RELID AND proname ~ '^keelwright_guard_pin_[0-9a-f]+_ref$'
+		AND (pg_has_role(proowner, current_user, 'MEMBER') OR pronamespace = to_regnamespace({{literal .Schema}})) -- it runs with our rights
+	LOOP
+		EXECUTE (SELECT format('SELECT %s.%I($1, $2, true)', pronamespace::regnamespace, proname || '_check') FROM pg_proc WHERE oid = guard) USING NEW, TG_RELID;
+	END LOOP;
+	RETURN NULL;
 END ${{.Name}}$;
 {{end}}
 
 {{define "refuse reference" -}}
-RAISE lock_not_available USING MESSAGE = TG_TABLE_NAME || ' needs a row of ' || {{literal .Label}} || ' that is held by another Keelwright transaction just now: try again once that has ended'
+RAISE lock_not_available USING MESSAGE = referrer || ' needs a row of ' || {{literal .Label}} || ' that is held by another Keelwright transaction just now: try again once that has ended'
 {{- end}}
 
 {{/* A query for the tables that lack one of those triggers, and whether that is the deferred one. Its data is the claim. A condition on the trigger g, and a parenthesis, must follow. */}}
 {{define "unguarded referrers" -}}
 SELECT con.conrelid::regclass AS referrer, late FROM (SELECT con.conrelid, con.condeferrable {{.Referrers}} OFFSET 0) AS con, LATERAL (VALUES (false), (con.condeferrable)) AS timing (late)
 	WHERE NOT starts_with((SELECT relname FROM pg_class WHERE oid = con.conrelid), 'keelwright_guard_')
-	AND NOT EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = con.conrelid AND starts_with(g.tgname, '{{.Pin.Name}}_ref') AND g.tginitdeferred = late AND
+	AND NOT EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = con.conrelid AND CASE WHEN late THEN g.tgname = 'keelwright_guard' ELSE starts_with(g.tgname, '{{.Pin.Name}}_ref') END AND
 {{- end}}
 
 {{/* This makes one trigger, and says so, for the step to be repeated. */}}
@@ -88,10 +109,10 @@ The trigger leaves out the store's own statements, whose rows a batch checks all
 			RAISE insufficient_privilege USING MESSAGE = format('%s has no guard, and could refer to a row of %s that is only claimed: call Migrate as the owner of both, '
 				'or run GRANT TRIGGER ON %1$s TO %3$I', one.referrer, {{literal .Effect.Label}}, current_user);
 		END IF;
-		EXECUTE format(CASE WHEN one.late THEN 'CREATE CONSTRAINT TRIGGER %s_late AFTER INSERT OR UPDATE ON %s INITIALLY DEFERRED'
+		EXECUTE format(CASE WHEN one.late THEN 'CREATE CONSTRAINT TRIGGER keelwright_guard AFTER INSERT OR UPDATE ON %2$s INITIALLY DEFERRED'
 			ELSE 'CREATE OR REPLACE TRIGGER %s AFTER INSERT OR UPDATE ON %s' END, '{{.Name}}_ref' || one.referrer::oid, one.referrer) || ${{.Name}}$ FOR EACH ROW
 			WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.changing', true) <> '') IS NOT TRUE)
-			EXECUTE FUNCTION {{.Schema}}.{{.Name}}_ref ${{.Name}}$ || CASE WHEN one.late THEN '(deferred)' ELSE '()' END;
+			EXECUTE FUNCTION {{.Schema}}. ${{.Name}}$ || CASE WHEN one.late THEN '{{.Name}}_late()' ELSE '{{.Name}}_ref()' END;
 {{- end}}
 
 {{/* A batch guards a table whose foreign key is newer than Open. The claim's insert keeps out any further key until the batch has ended. */}}
