@@ -1,6 +1,6 @@
 # case-1004. Stuck events of 4 MiB in all stopped the whole outbox
 
-**Fixed,** with [limit-28](limit-28-256-refused-events.md) and [case-1005](case-1005-one-silent-event.md).
+**Fixed.** It shares its fix with [limit-28](limit-28-256-refused-events.md) and [case-1005](case-1005-one-silent-event.md).
 
 **Found by** the outside search of the guides' cases.
 

@@ -1,6 +1,6 @@
 # sql-1011. A committed `Custom` vanished with a row that another part had only claimed
 
-**Fixed,** with [sql-1012](sql-1012-an-abort-deleted-committed-rows.md), and found by the same search.
+**Fixed.** It shares its fix with [sql-1012](sql-1012-an-abort-deleted-committed-rows.md), and the same search found it.
 
 **How it showed.** One part claimed an account with a balance of 100. Another charged it 70, and committed. The first aborted and was tried again, and a second charge of 70 committed too.
 

@@ -8,9 +8,9 @@
 
 **Cause.** A batch is one database transaction, and nothing put a setting back.
 
-**Fix.** Each batch asks whether it may run the application's code, and whether any such code makes a setting. If so its parts go one by one, and `RESET ALL` follows each (`settings.sql`). The batch's and the session's own settings are put back after it. A batch during which such code first appears is rolled back and tried again.
+**Fix.** Each batch asks whether it may run the application's code, and whether any such code makes a setting. If so its parts go one by one, and the settings are put back after each (`settings.sql`). A batch during which such code first appears is rolled back and tried again.
 
-- To put back each setting by name, as `store/postgres` does, misses a name that is built.
+- `RESET ALL` needs no names, and was the first fix. It caused [sql-2104](sql-2104-a-batch-erased-a-poolers-setting.md).
 - To refuse such code would refuse the usual way of filling audit columns.
 - To reset after every part, with no look at the code, would send every `Custom` and trigger through one by one, since a trigger runs within a statement for several parts.
 

@@ -257,3 +257,15 @@ func TestOneDeferredTriggerGuardsAllOfATablesKeys(t *testing.T) {
 		h.want(app.Commit(), errFailed, heldNow)
 	}
 }
+
+// The abort moves each later quay up. Were there always a newer claim, it would never be applied.
+func TestNewClaimsGiveWayToAnOutcomeThatWaitsForAClaim(t *testing.T) {
+	h := emptyHarbor(t)
+	h.Do(quayTable, `CREATE FUNCTION move_up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE quays SET n = n - 1 WHERE id > OLD.id; RETURN NULL; END';
+		CREATE TRIGGER move_up AFTER DELETE ON quays FOR EACH ROW EXECUTE FUNCTION move_up()`)
+	h.serve(claimQuay, quays)
+	h.ok(h.send(1, "1"), h.send(2, "2"))
+	h.want(h.abort(1), keelwright.ErrConflict, heldNow)
+	h.want(h.send(3, "3"), keelwright.ErrConflict, "an outcome is waiting")
+	h.ok(h.commit(2), h.abort(1), h.send(4, "3"))
+}

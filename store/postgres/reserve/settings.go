@@ -14,9 +14,27 @@ func (templateData) MakesSetting() string {
 	return `set_config|update\s+(pg_catalog\.)?pg_settings|(^|[;'$]|\W"|\m(begin|then|else|loop)\M)(\s|--[^\n]*\n|/\*([^*]|\*+[^*/])*\*+/)*(re)?set\M`
 }
 
-// NamesSetting matches the name of a custom setting that text makes.
+// NamesSetting matches what may be the name of a custom setting: after SET, or as a whole string.
 func (templateData) NamesSetting() string {
-	return `(?:set_config\s*\(\s*'+|\mset\s+(?:session\s+)?"?)(\w+(?:\.\w+)+)`
+	return `(?:'(?=[\w.]+')|\mset\s+(?:(?:local|session)\s+)?"?)([a-z_]\w*(?:\.\w+)+)`
+}
+
+// ReadsBuiltName matches text that reads a setting, and does not spell its name.
+func (templateData) ReadsBuiltName() string {
+	return `current_setting\s*\((?!\s*'+[\w.]+'+\s*(::\w+\s*)?[,)])`
+}
+
+// StoresName matches the bytes of a setting's name in a stored call of set_config or current_setting. The first four are its length.
+func (templateData) StoresName() string {
+	return `:funcid (?:207[78]|3294) [^{]*\{CONST [^}[]*\[ (?:-?\d+ ){4}([1-9][\d ]*) \]`
+}
+
+// StoredExpressions is a query for those of views, defaults and the like.
+func (templateData) StoredExpressions() string {
+	return `SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
+		UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy UNION ALL SELECT adbin::text FROM pg_attrdef
+		UNION ALL SELECT conbin::text FROM pg_constraint WHERE NOT starts_with(conname, 'keelwright_')
+		UNION ALL SELECT tgqual::text FROM pg_trigger WHERE NOT starts_with(tgname, 'keelwright_')`
 }
 
 // StoresSetting matches a call of set_config in an expression, as the server stores it.
@@ -24,10 +42,7 @@ func (templateData) StoresSetting() string { return `:funcid 2078 ` }
 
 // anyExpressionSets reports whether a view, a default or the like calls set_config itself. Those are too long for each batch to read.
 func anyExpressionSets(ctx context.Context, conn *pgx.Conn) (sets bool, err error) {
-	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM (SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
-		UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy UNION ALL SELECT adbin::text FROM pg_attrdef
-		UNION ALL SELECT conbin::text FROM pg_constraint WHERE NOT starts_with(conname, 'keelwright_')
-		UNION ALL SELECT tgqual::text FROM pg_trigger) AS code (tree) WHERE tree ~ $1)`,
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM (`+templateData{}.StoredExpressions()+`) AS code (tree) WHERE tree ~ $1)`,
 		templateData{}.StoresSetting()).Scan(&sets)
 	return sets, err
 }

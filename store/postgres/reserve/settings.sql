@@ -3,7 +3,8 @@ The routines that keep one part's settings from the others. They become part of 
 
 A batch is one transaction, in which a local setting lasts to the end. The server cannot list custom settings such as app.clerk, so nothing
 shows that one has been made. So if the application has any code that may make one, and a batch may run code, its parts go one by one, and
-RESET ALL follows each. That needs no names. It also undoes what the batch and the session had set, which is therefore noted, and put back.
+the settings are put back after each: the server's own, and each custom one that any code names, to make it or to read it.
+Only if code also reads a name that it builds does that take RESET ALL, which loses any setting of the session's that no code names.
 */}}
 {{define "routines for settings"}}
 CREATE FUNCTION {{.Schema}}.keelwright_may_set_{{.Hash}}(names text[], expression_sets boolean) RETURNS boolean LANGUAGE plpgsql
@@ -23,28 +24,53 @@ END {{.Quote}};
 
 {{/* A pooler or a login trigger may have made settings for the session. The role comes after its user, which resets it. */}}
 CREATE FUNCTION {{.Schema}}.keelwright_settings_{{.Hash}}() RETURNS text[] LANGUAGE plpgsql AS {{.Quote}}
+DECLARE
+	code text[] := ARRAY(SELECT p.prosrc FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_'))
+		{{- range .Effects}}{{with .Custom}} || ARRAY[{{literal .Reserve}}, {{literal .Confirm}}, {{literal .Cancel}}]{{end}}{{end}};
+	one text;
+	settings text[] := '{}';
 BEGIN
-	RETURN ARRAY(SELECT ARRAY[name, current_setting(name)] FROM unnest('{session_authorization, role, keelwright.batch_of, keelwright.locked}'::text[] || ARRAY(
-		SELECT s.name FROM pg_show_all_settings() s WHERE s.source = 'session' AND s.name !~ '^transaction_(isolation|read_only|deferrable)'
-			AND (s.context = 'user' OR current_setting('is_superuser')::bool)
-		UNION SELECT (regexp_matches(p.prosrc, {{literal .NamesSetting}}, 'gi'))[1] {{template "routines that set" .}})) AS name
-		WHERE current_setting(name, true) IS NOT NULL);
+	FOREACH one IN ARRAY '{session_authorization, role, keelwright.batch_of, keelwright.locked}'::text[] || ARRAY(
+		SELECT s.name {{template "settings that were made"}}
+		UNION SELECT (regexp_matches(source, {{literal .NamesSetting}}, 'gi'))[1] FROM unnest(code) AS source
+		UNION SELECT (SELECT string_agg(chr(byte::int), '') FROM string_to_table(bytes[1], ' ') AS byte)
+			FROM ({{.StoredExpressions}} UNION ALL SELECT prosqlbody::text FROM pg_proc WHERE oid >= 16384) AS stored (tree),
+			regexp_matches(tree, {{literal .StoresName}}, 'g') AS bytes
+		UNION SELECT 'keelwright.resets' FROM unnest(code) AS source WHERE source ~* {{literal .ReadsBuiltName}})
+	LOOP
+		BEGIN
+			settings := settings || ARRAY[[one, current_setting(one, true)]];
+		EXCEPTION WHEN insufficient_privilege THEN -- it is an extension's, and only for superusers
+		END;
+	END LOOP;
+	RETURN settings;
 END {{.Quote}};
 
-{{/* Only the session's own settings are put back for good. It sets nothing that is as it was, since that may need a privilege. */}}
+{{/* Only the session's own settings are put back for good. A local value may mask another for the session, so it does not trust one that looks unchanged. */}}
 CREATE FUNCTION {{.Schema}}.keelwright_put_back_{{.Hash}}(settings text[], is_local boolean) RETURNS void LANGUAGE plpgsql AS {{.Quote}}
 DECLARE
 	one text[];
 BEGIN
-	RESET ALL;
+	IF 'keelwright.resets' = ANY (settings[:][1:1]) THEN
+		RESET ALL;
+	END IF;
+	PERFORM set_config(s.name, NULL, false) {{template "settings that were made"}} AND s.name <> ALL (settings[:][1:1]);
 	FOREACH one SLICE 1 IN ARRAY settings LOOP
-		IF one[1] = 'role' OR one[2] <> current_setting(one[1]) THEN -- a local role may mask another for the session
-			PERFORM set_config(one[1], one[2], one[1] NOT IN ('session_authorization', 'role')
-				AND (is_local OR one[1] IN ('statement_timeout', 'client_connection_check_interval', 'transaction_timeout')));
+		IF one[2] IS DISTINCT FROM current_setting(one[1], true) OR one[1] = 'role' OR NOT is_local AND one[2] IS NOT NULL THEN
+			BEGIN
+				PERFORM set_config(one[1], one[2], one[1] NOT IN ('session_authorization', 'role')
+					AND (is_local OR one[1] IN ('statement_timeout', 'client_connection_check_interval', 'transaction_timeout')));
+			EXCEPTION WHEN insufficient_privilege OR cant_change_runtime_param THEN
+				IF one[2] IS DISTINCT FROM current_setting(one[1], true) THEN
+					RAISE;
+				END IF;
+			END;
 		END IF;
 	END LOOP;
 END {{.Quote}};
 {{end}}
+
+{{define "settings that were made"}}FROM pg_show_all_settings() s WHERE s.source = 'session' AND s.name !~ '^transaction_(isolation|read_only|deferrable)'{{end}}
 
 {{define "routines that set"}}FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_')
 	AND (p.prosrc ~* {{literal .MakesSetting}} OR p.prosqlbody::text ~ {{literal .StoresSetting}}){{end}}

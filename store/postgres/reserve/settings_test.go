@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -28,14 +29,16 @@ func aPartsSettingReachesNoOtherPart(t *testing.T, dialect *sqltest.Dialect) {
 		"for the session":     {routine(`SET app.clerk = alice`), `SELECT sign()`, read},
 		"a built name":        {routine(`EXECUTE format('SET LOCAL app.%s = alice', reverse('krelc'))`), `SELECT sign()`, read},
 		"one of the server's": {routine(`SET application_name = alice`), `SELECT sign()`, `current_setting('application_name')`},
-		"a role":              {`CREATE ROLE alice SUPERUSER;` + routine(`SET LOCAL ROLE alice`), `SELECT sign()`, `current_user`},
-		"a default":           {`ALTER TABLE tickets ADD signed text DEFAULT ` + local, ``, read},
+		"names built on both sides": {`CREATE FUNCTION put(k text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.' || k, 'alice', true) $$;
+			CREATE FUNCTION get(k text) RETURNS text LANGUAGE sql AS $$ SELECT current_setting('app.' || k, true) $$`, `SELECT put('clerk')`, `get('clerk')`},
+		"a role":    {`CREATE ROLE alice SUPERUSER;` + routine(`SET LOCAL ROLE alice`), `SELECT sign()`, `current_user`},
+		"a default": {`ALTER TABLE tickets ADD signed text DEFAULT ` + local, ``, read},
 		"a trigger": {`CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM ` + local + `; RETURN NULL; END $$;
 			CREATE TRIGGER sign AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION sign()`, ``, read},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, sign := &harbor{Database: dialect.Database(t), t: t}, &reserve.Custom{Name: "sign", Confirm: c.statement, Cancel: `SELECT`}
-			h.Do(`CREATE TABLE tickets (id int); CREATE TABLE entries (kind text, clerk text DEFAULT ` + c.clerk + `);` + c.schema)
+			h.Do(`CREATE TABLE tickets (id int);` + c.schema + `; CREATE TABLE entries (kind text, clerk text DEFAULT ` + c.clerk + `)`)
 			defer h.Do(`DROP SCHEMA ` + h.Name() + ` CASCADE`) // or its code would make the store careful in the other cases
 			h.serve(func(hold *reserve.Hold, kind string) {
 				if kind == "charge" && c.statement != "" {
@@ -59,16 +62,25 @@ func aPartsSettingReachesNoOtherPart(t *testing.T, dialect *sqltest.Dialect) {
 	}
 }
 
-// A pooler, too, makes its client's settings with SET.
+// A pooler, too, makes its client's settings with SET. No text in the database names those, and none here names the region.
 func TestTheSessionKeepsItsOwnSettingsWhenAPartsAreUndone(t *testing.T) {
+	t.Run("routines spell what they read", func(t *testing.T) { theSessionKeepsItsOwnSettings(t, `'app.other'`) })
+	t.Run("one builds a name", func(t *testing.T) {
+		knownbug.Fails(t, "sql-2104")
+		theSessionKeepsItsOwnSettings(t, `$1`)
+	})
+}
+
+func theSessionKeepsItsOwnSettings(t *testing.T, name string) {
 	h := &harbor{Database: dialect.OfVersion(t, "18").Database(t), t: t}
-	h.Do(`CREATE TABLE entries (seen text DEFAULT concat_ws(' ', current_setting('app.tenant'), current_setting('TimeZone'), current_setting('jit')));
-		CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN SET app.tenant = acme; SET TIME ZONE 'Europe/Oslo'; END $$;
+	h.Do(`CREATE TABLE entries (seen text DEFAULT concat_ws(' ', current_setting('app.tenant'), current_setting('app.' || 'region'), current_setting('TimeZone'), current_setting('jit')));
+		CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN SET app.tenant = acme; EXECUTE reverse('htron = noiger.ppa TES'); SET TIME ZONE 'Europe/Oslo'; END $$;
 		CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()`)
+	h.Do(`CREATE FUNCTION get(text) RETURNS text LANGUAGE sql AS $$ SELECT current_setting(` + name + `) $$`)
 	enter := &reserve.Custom{Name: "enter", Confirm: `INSERT INTO entries DEFAULT VALUES RETURNING set_config('app.tenant', 'globex', false), set_config('TimeZone', 'Asia/Tokyo', false)`}
 	h.serve(func(hold *reserve.Hold, _ string) { hold.Run(enter) }, enter)
 	h.ok(h.send(1, ""), h.send(2, ""), h.send(3, ""))
 	h.ok(h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })...)
 	h.ok(h.commit(3))
-	h.wantNumber(`SELECT count(*) FROM entries WHERE seen = 'acme Europe/Oslo off'`, 3)
+	h.wantNumber(`SELECT count(*) FROM entries WHERE seen = 'acme north Europe/Oslo off'`, 3)
 }
