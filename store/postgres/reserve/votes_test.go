@@ -664,7 +664,7 @@ func TestAnotherReleasesClaimIsSeenThroughPartitionsAndNewerKeys(t *testing.T) {
 			h.want(h.send(3, ""), conflict, heldNow)
 			// The claim's guard has refused that. An earlier release's would not have.
 			h.Do(`DO $$ BEGIN EXECUTE (SELECT 'DROP FUNCTION ' || string_agg(proname, ', ') || ' CASCADE' FROM pg_proc
-				WHERE pronamespace = current_schema()::regnamespace AND prorettype = 'trigger'::regtype AND prosrc ~ 'claim others'); END $$`)
+				WHERE pronamespace = current_schema()::regnamespace AND prorettype = 'trigger'::regtype AND prosrc ~ 'claim others|_ref_check'); END $$`)
 			h.want(h.send(2, ""), conflict, "has claimed")
 		})
 	}
