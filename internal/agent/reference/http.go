@@ -104,6 +104,7 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 		} else if status, called.Receipts = response.StatusCode, response.Header.Get(receiptsHeader); called.Receipts == "" {
 			called.Refusal, called.Detail = response.Header.Get(refusalHeader), fmt.Sprintf("%s: %.512s", response.Status, reply)
 		}
+		called.Status = status
 		if verdict, err := s.link.ask(called); err != nil || !verdict.Again {
 			return status, reply, err
 		}

@@ -120,6 +120,9 @@ func (s *scope) called(r *pending) *Message {
 	}
 	o := s.calls[r.Call-1]
 	reply := propagation.Reply{Receipts: r.Receipts, Refusal: propagation.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
+	if r.Status != 0 {
+		reply.Answer = propagation.AnswerOf(r.Status)
+	}
 	if o.route.Again(reply) {
 		return o.next(&Message{Again: true}, s.owner.ShardHosts)
 	}

@@ -35,7 +35,7 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
       const content = Buffer.from(await sent.arrayBuffer());
       const receipts = sent.headers.get(receiptsHeader);
       if (receipts && sent.body && !isWhole(sent, content)) throw new Error("its reply may have been cut: have the proxy keep Content-Length");
-      outcome = receipts ? { receipts } : { refusal: sent.headers.get(refusalHeader), detail: `${sent.status}: ${content.subarray(0, 512)}` };
+      outcome = receipts ? { receipts, status: sent.status } : { refusal: sent.headers.get(refusalHeader), detail: `${sent.status}: ${content.subarray(0, 512)}` };
       if (receipts) response = withoutReceipts(sent, content);
     } catch (error) {
       outcome = { detail: describe((error as Error)?.cause ?? error) }; // fetch's own message is only "fetch failed"

@@ -47,6 +47,17 @@ var joiningCases = []testCase{
 		t.refuse(t.a, run(t.add("x"), try(call(second, t.b.url(), t.add("x"), fail("a bug")))), stream.Aborted)
 		t.wantCount("x", 0, first, second)
 	}},
+	{"joining: a server error that a proxy puts on a good reply aborts, even if it is ignored", func(t *trial) {
+		forwarder := forwardTo(func(u *url.URL) { u.Host = t.b.address })
+		forwarder.ModifyResponse = func(r *http.Response) error {
+			r.StatusCode = http.StatusBadGateway
+			return nil
+		}
+		proxy := httptest.NewServer(forwarder)
+		defer proxy.Close()
+		t.refuse(t.a, run(try(call(second, proxy.URL+"/script", t.add("x")))), stream.Aborted, "failed", second, "502")
+		t.wantCount("x", 0, second)
+	}},
 	{"joining: a conflict that a handler turns into a status is tried again", func(t *trial) {
 		t.succeed(t.a, run(call(second, t.b.url(), t.add("x"), t.conflictOnce())))
 		t.wantCount("x", 1, second)

@@ -111,7 +111,7 @@ class _Call:
         if has_body and over_http1 and not {"content-length", "transfer-encoding"} & response.headers.keys():
             return self._called | {"detail": "its reply ended only with the connection, so it may have been cut: have the proxy keep Content-Length, or use chunks"}
         self.response = httpx.Response(response.status_code, headers=response.headers, stream=httpx.ByteStream(body), extensions=response.extensions)
-        return self._called | {"receipts": receipts}
+        return self._called | {"receipts": receipts, "status": response.status_code}
 
     def failed(self, error: Exception) -> Message:
         return self._called | {"detail": describe(error)}

@@ -54,9 +54,9 @@ final class Call {
     }
   }
 
-  /** Reports a response with receipts. If they say that the handler failed, the agent will abort the try. */
-  void received(String receipts) {
-    scope.ask(called().put("receipts", receipts), service);
+  /** Reports a response with receipts. If they say that the handler failed, or its status is a server error, the agent will abort the try. */
+  void received(String receipts, int status) {
+    scope.ask(called().put("receipts", receipts).put("status", status), service);
   }
 
   /** Reports a response with no receipts, or no response. It returns only if the request should be sent again. */
