@@ -113,6 +113,21 @@ test("a program that uses the pool itself inside a transaction fails at once, ev
   assert.deepEqual(await notes(), []);
 });
 
+test("another pool refuses a handler's query, and only that, though both have waited for a connection", async (t) => {
+  const older = new pg.Pool({ connectionString: process.env.DATABASE_URL, max: 1 });
+  t.after(() => older.end());
+  const held = await older.connect();
+  let ordinary!: Promise<unknown>;
+  const outcome = await outcomeOf(async () => {
+    const escaping = older.query(insert, ["escaped"]).catch(() => {});
+    ordinary = outside(() => older.query(insert, ["ordinary"]));
+    outside(() => held.release());
+    await escaping;
+  });
+  await ordinary;
+  assert.deepEqual([outcome, await notes()], ["aborted", ["ordinary"]]);
+});
+
 test("a handle that is kept in a shared variable is refused to another transaction, and neither commits", async () => {
   let refusals = 0;
   const outcome = await outcomeOf(async (tx) => {
