@@ -58,6 +58,7 @@ def trying(scope: Scope) -> Iterator[None]:
             yield
     finally:
         tries.discard(scope)
+        scope.lost = True
 
 
 def refuse_nested(op: str) -> None:

@@ -5,16 +5,19 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any
+from weakref import WeakKeyDictionary
 
-from sqlalchemy import Engine, NullPool, Pool, QueuePool, event
+from sqlalchemy import Engine, NullPool, Pool, QueuePool, event, inspect
+from sqlalchemy.orm import Session
 
 from ._agent import Agent
 from ._database import UNLIMITED, BaseDatabase
 from ._either import blocking, entered, settled
+from ._errors import UsageError
 from ._guard import NO_HANDLE, taken
 from ._guest import Guest, open_guest
 from ._ordinary import within
-from ._scope import Handle, refuse_in_transaction
+from ._scope import Handle, Scope, current, refuse_in_transaction
 
 if TYPE_CHECKING:  # it needs greenlet, which an application with threads may not have
     from sqlalchemy.ext.asyncio import AsyncEngine
@@ -114,6 +117,34 @@ def _refuse_unless_joined(conn: Any, *_: object) -> None:
     """Covers the engines of other drivers than psycopg, whose own connections refuse."""
     if not isinstance(conn.connection.driver_connection, Guest):
         refuse_in_transaction(*NO_HANDLE)
+
+
+_written_in: WeakKeyDictionary[Any, Scope] = WeakKeyDictionary()  # for each joined session, and for the state of each object that one has flushed
+
+
+@event.listens_for(Session, "after_begin")
+def _note_session(session: Session, _transaction: object, conn: Any) -> None:
+    if isinstance(guest := conn.connection.driver_connection, Guest):
+        _written_in[session] = guest._scope
+
+
+@event.listens_for(Session, "after_flush")
+def _note_flushed(session: Session, _context: object) -> None:
+    if scope := _written_in.get(session):
+        for flushed in *session.new, *session.dirty:
+            _written_in[inspect(flushed)] = scope
+
+
+@event.listens_for(Session, "before_attach")
+def _refuse_lost(_session: Session, added: Any) -> None:
+    """SQLAlchemy saw its own commit succeed, and never hears of an abort. It would take the object for stored, and send nothing."""
+    state = inspect(added)
+    if state.key and (scope := _written_in.get(state)) and scope.lost:
+        error = UsageError(
+            f"this {type(added).__name__} was saved by a try that may not have committed, and SQLAlchemy would not save it again: "
+            "make it or load it inside the function of run, which may be called more than once"
+        )
+        raise (current.get() or scope).fail(error)
 
 
 @asynccontextmanager

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -136,6 +137,26 @@ class Engines(Case):
         write(self.engine)  # so that the next borrower's connection is pinged first
         route({"keelwright.admitted": None})
         self.assertEqual(notes(), ["a", "a"])
+
+    def test_an_object_that_a_lost_try_has_saved_is_not_taken_for_stored(self) -> None:
+        def book(made: Tally | None, conflicts: int) -> None:
+            def function(tx: Transaction) -> None:
+                with Session(self.db.engine(tx)) as session, session.begin():
+                    session.add(made or Tally(name="made inside", n=1))
+                if next(tries) < conflicts:
+                    raise keelwright.Conflict
+
+            tries = itertools.count()
+            self.kw.run(function, read_your_writes=True)
+
+        book(None, conflicts=1)
+        book(stored := Tally(name="stored", n=1), conflicts=0)
+        book(stored, conflicts=1)
+        stored.n = 2
+        for changed in Tally(name="made before", n=1), stored:
+            self.assertRaisesRegex(AbortedError, "inside the function", book, changed, conflicts=1)
+            self.assertRaises(keelwright.UsageError, Session(self.engine).add, changed)
+        self.assertEqual(execute("SELECT * FROM tallies ORDER BY 1"), [("made inside", 1), ("stored", 1)])
 
     def test_a_session_that_is_left_open_aborts(self) -> None:
         def function(tx: Transaction) -> None:
