@@ -18,7 +18,18 @@ record EarlyHooks(Predicate<Object> mayRunEarly) {
     Object hook = SPRING ? Spring.firstAfterCommit(mayRunEarly.negate()) : null;
     if (hook != null) {
       throw GuardedConnection.refuse(scope, hook.getClass().getName() + " would be told of a commit before the Keelwright transaction's outcome is known: "
-          + "move its effect to after run or into a table, or allow it in the second argument of Keelwright.lend");
+          + "move its effect to after run or into a table, or allow it in the last argument of Keelwright.lend");
+    }
+  }
+
+  /** Is {@link #check} for the commit of a connection, which a mapper may be making. */
+  void checkCommit(Scope scope) throws SQLException {
+    check(scope);
+    for (SharedCache cache : SharedCache.ofCallers()) {
+      if (!mayRunEarly.test(cache)) {
+        throw GuardedConnection.refuse(scope, "the mapper that is committing may cache its changes before the Keelwright transaction's outcome is known: "
+            + "turn its shared cache off, and say so with Keelwright.lend(pool, size, hook -> hook == SharedCache." + cache + ")");
+      }
     }
   }
 

@@ -229,7 +229,7 @@ final class JoinedConnection extends GuardedConnection {
   private void end(String sql) throws SQLException {
     checkNotAutoCommit();
     if (sql.equals("COMMIT")) {
-      scope.agent.hooks.check(scope);
+      scope.agent.hooks.checkCommit(scope);
     }
     if (turns.inTransaction() || sql.startsWith("ROLLBACK TO")) {
       turns.run(sql);

@@ -165,7 +165,8 @@ public final class Keelwright implements AutoCloseable {
    * Is {@link #lend(DataSource, int)} for an application with hooks that Spring runs after a commit. Inside a transaction they
    * run before the outcome is known, and again if the try is repeated, so by default such a commit is refused.
    *
-   * @param mayRunEarly is given each such {@code TransactionSynchronization}. Allow those that only clean up. See journal/java-boundary.md.
+   * @param mayRunEarly is given each such {@code TransactionSynchronization}. Allow those that only clean up.
+   *     It is also given the {@link SharedCache} of a mapper that commits. See journal/java-boundary.md.
    */
   public DataSource lend(DataSource pool, int connections, Predicate<Object> mayRunEarly) {
     if (connections < 1) {

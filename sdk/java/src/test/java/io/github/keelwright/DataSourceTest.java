@@ -135,6 +135,24 @@ class DataSourceTest {
   }
 
   @Test
+  void aMapperIsNotToldOfACommitUnlessItsSharedCacheIsSaidToBeOff() {
+    var off = new ArrayList<Object>();
+    DataSource database = keelwright.lend(Cluster.database("desk"), 10, off::contains);
+    TransactionFunction deposit = transaction -> {
+      try (var connection = database.getConnection(); var statement = connection.createStatement()) {
+        connection.setAutoCommit(false);
+        statement.execute("UPDATE accounts SET balance = balance + 1");
+        org.hibernate.StandIn.commit(connection);
+      }
+    };
+    var e = assertThrows(AbortedException.class, () -> keelwright.run(deposit));
+    assertTrue(e.reason().contains("SharedCache.HIBERNATE"), e.reason());
+    off.add(SharedCache.HIBERNATE);
+    keelwright.run(new Options().withReadYourWrites(), deposit);
+    assertEquals(1001, balance());
+  }
+
+  @Test
   void aWriteStaysIfOnlyTheDriverFindsFaultWithIt() throws Exception {
     DataSource database = keelwright.lend(Cluster.database("desk"));
     Scope.Action<SQLException> deposit = () -> {

@@ -1,0 +1,34 @@
+package io.github.keelwright;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A mapper that may fill a cache which its sessions share, as soon as its own commit has returned. Inside a Keelwright transaction
+ * that cache would keep the values of one that then aborts, and a later one would write them back. The library cannot see the
+ * mapper's settings, so it refuses such a commit. Turn the cache off, with any listener that runs after a commit,
+ * and then allow the constant in the last argument of {@link Keelwright#lend}.
+ */
+public enum SharedCache {
+  /** Hibernate's second-level cache. */
+  HIBERNATE("org.hibernate."),
+  /** EclipseLink's shared cache. */
+  ECLIPSELINK("org.eclipse.persistence."),
+  /** The cache of a namespace in MyBatis. */
+  MYBATIS("org.apache.ibatis.");
+
+  /** Leaves room for the library's own frames, and for a few wrappers of the connection. */
+  private static final int FRAMES = 48;
+
+  private final String prefix;
+
+  SharedCache(String prefix) {
+    this.prefix = prefix;
+  }
+
+  /** Returns those of the mappers that are among this thread's nearest callers. */
+  static List<SharedCache> ofCallers() {
+    return StackWalker.getInstance().walk(frames -> frames.limit(FRAMES)
+        .flatMap(frame -> Stream.of(values()).filter(cache -> frame.getClassName().startsWith(cache.prefix))).distinct().toList());
+  }
+}
