@@ -62,11 +62,15 @@ def trying(scope: Scope) -> Iterator[None]:
 
 
 def refuse_nested(op: str) -> None:
-    """Refuses a transaction that would seem to be part of another. One request may have several side by side."""
-    request = _ordinary.get()
-    joined = request.joined if request and request.joined and not request.joined.ended else None
-    if scope := current.get() or joined:
-        raise scope.fail(UsageError(f"{op} cannot be part of another transaction: make a step or a joined call instead"))
+    """Refuses a transaction that may be meant as part of another."""
+    why = f"{op} cannot be part of another transaction: make a step or a joined call instead, or use keelwright.outside() for one that is separate"
+    if refusals := [scope.fail(UsageError(why)) for scope in _concerned(_ordinary.get())]:
+        raise refusals[0]
+
+
+def _concerned(*places: Ordinary | None) -> list[Scope]:
+    """Returns the scopes for which the calling code may be working."""
+    return [scope for scope in (current.get(), *(each for place in places if place for each in place.scopes())) if scope]
 
 
 def shed_once() -> bool:
@@ -81,13 +85,12 @@ def shed_once() -> bool:
 
 def refuse_unless_ordinary(what: str, remedy: str, handler: Ordinary | None = None) -> None:
     """Lets work through only if its context, or the handle of a handler with no ticket, shows that no transaction is waiting for it."""
-    scope, caller = current.get(), _ordinary.get()
-    if not scope and caller and caller.outside:
+    caller = _ordinary.get()
+    if caller and caller.outside and not current.get():
         return
-    places = [place for place in (handler, caller) if place]
-    if refusals := [each.refuse(what, remedy) for each in (scope, *(each for place in places for each in place.scopes())) if each]:
+    if refusals := [scope.refuse(what, remedy) for scope in _concerned(handler, caller)]:
         raise refusals[0]
-    if not all(place.ended for place in places):
+    if any(place and not place.ended for place in (handler, caller)):
         return
     raise UsageError(
         f"{what}, and its code is in no request that Keelwright's middleware is serving, so it may be meant for a transaction, and was refused: "

@@ -63,6 +63,8 @@ final class Submission {
       throw scope.fail(new IllegalStateException(why));
     } else if (Place.CURRENT.get() instanceof Arrival arrival) {
       throw arrival.fail(new IllegalStateException(why));
+    } else if (Place.CURRENT.get() instanceof Outside outside) {
+      outside.checkNotInRun();
     }
   }
 
