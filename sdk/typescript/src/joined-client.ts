@@ -16,34 +16,24 @@ const objectHandlers = [
 
 let count = 0;
 
-/** What the pool's listeners ran on each real client as it last left the pool. */
-export const setUp = new WeakMap<object, { query: Query; result: unknown }[]>();
-
 /** What `tx.db.connect()` gives. All of a transaction's clients share one connection, so each statement asks the agent for its turn. */
 export class JoinedClient extends EventEmitter {
   readonly escapeIdentifier = pg.Client.prototype.escapeIdentifier;
   readonly escapeLiteral = pg.Client.prototype.escapeLiteral;
   readonly #scope: Scope;
-  readonly #listening?: EventEmitter;
+  readonly #onRelease?: () => void;
   readonly #number = ++count;
   #last: Promise<unknown> = Promise.resolve();
   #state = "I";
   #quiet = false; // a COMMIT needs no reply
-  #acquired = false;
   #released = false;
   #closed = false;
 
-  /**
-   * The real connection left the pool before the handler ran, so the pool's listeners could not see who it was for. They are
-   * given this client too, in its caller's context. The agent refuses what they may not do here, such as to change the session.
-   */
-  constructor(scope: Scope, pool: EventEmitter) {
+  constructor(scope: Scope, onRelease?: () => void) {
     super();
     this.#scope = scope;
-    this.#listening = pool.listenerCount("acquire") > 0 ? pool : undefined;
+    this.#onRelease = onRelease;
     scope.busy++;
-    this.#listening?.emit("acquire", this);
-    this.#acquired = true;
   }
 
   query(config: unknown, ...rest: unknown[]): unknown {
@@ -52,29 +42,18 @@ export class JoinedClient extends EventEmitter {
     try {
       scope.checkUse();
       if (this.#released || this.#closed) throw scope.fail(new UsageError({ message: "this database client has been released or ended: take another from tx.db" }));
-      if (this.#acquired) query.encode();
+      query.encode();
     } catch (error) {
       return query.refuse(error);
     }
     if (query.isObject) return this.#submit(query, config as Record<string, unknown>);
     scope.busy++;
-    const send = this.#acquired ? () => this.#send(query) : () => this.#setUp(query);
-    return query.answer(this.#inTurn(send).finally(() => scope.busy--));
-  }
-
-  /** A listener's statement that the real connection has had already does not depend on the caller, and is not run twice. */
-  async #setUp(query: Query): Promise<unknown> {
-    const { link, token } = this.#scope;
-    const borrowed = await link.request({ op: "borrow", scope: token });
-    const real = borrowed && link.loans?.get(borrowed)?.client;
-    const earlier = real && setUp.get(real)?.find((made) => query.repeats(made.query));
-    // Nobody waits for a listener, so a rejection would end the process.
-    return earlier ? earlier.result : this.#send(query).catch((error) => void this.#scope.fail(error));
+    return query.answer(this.#inTurn(() => this.#send(query)).finally(() => scope.busy--));
   }
 
   readonly release = (destroy?: Error | boolean): void => {
     if (this.#released) throw new Error("Release called on client which has already been released to the pool.");
-    this.#listening?.emit("release", destroy, this);
+    this.#onRelease?.();
     this.#released = true;
     this.#scope.busy--;
     if (destroy) void this.end();

@@ -73,3 +73,20 @@ test("a pool's listener that sets a session up for its caller is not passed over
   await assert.rejects(tenant.run("acme", book), { name: "AbortedError", message: /SET LOCAL/ });
   assert.deepEqual(await notes(), ["nobody"]);
 });
+
+test("a pool's listeners that do not depend on their caller abort nothing", async (t) => {
+  const [own, pool] = another(t);
+  pool.on("release", (_, client) => void client.query("RESET ALL").catch(() => {})).on("acquire", async (client) => {
+    client.setTypeParser(pg.types.builtins.INT8, Number);
+    await client.query("SET TIME ZONE 'Asia/Tokyo'");
+    await client.query("SELECT 1");
+  });
+  await own.run((tx) => tx.db.query("INSERT INTO notes VALUES (current_setting('timezone'))"), applied);
+  assert.deepEqual(await notes(), ["Asia/Tokyo"]);
+});
+
+test("a pool with its own way to give out clients is refused", async (t) => {
+  const [own, pool] = another(t);
+  pool.connect = pool.connect.bind(pool);
+  await assert.rejects(own.run((tx) => tx.db.query(insert, ["a"])), { name: "AbortedError", message: /overrides connect/ });
+});
