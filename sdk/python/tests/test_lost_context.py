@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import Any
+from unittest import mock
 from wsgiref.types import StartResponse, WSGIEnvironment
 
 import psycopg
@@ -18,6 +19,7 @@ from test_boundary import Routes, get
 
 import keelwright
 import keelwright.aio
+import keelwright.wsgi
 from keelwright import AbortedError, Handle, Transaction, UsageError
 
 NOBODYS = "in no request"
@@ -124,6 +126,15 @@ class LostContext(Routes):
         charges = self.serve_wsgi(self.wsgi(self.charge))
         self.serve_wsgi(self.wsgi(work)).get("/").raise_for_status()
         self.assertEqual((outcomes, notes()), (5 * ["aborted"] + ["committed"], ["booking", "invoice", "meant"]))
+
+    def test_a_request_that_is_repeated_after_a_refusal_does_not_pass_for_an_ordinary_one(self) -> None:
+        def repeating(environ: WSGIEnvironment, start_response: StartResponse) -> Any:
+            app(environ, mock.Mock())
+            return app(environ, start_response)
+
+        app = keelwright.wsgi.Middleware(self.wsgi(self.charge), self.billing.kw)
+        response = self.serve_wsgi(repeating, bare=True).get("/", headers={"keelwright-ticket": "forged"})
+        self.assertEqual((response.status_code, notes()), (403, []))
 
     def test_a_handler_that_is_the_first_to_import_psycopg_is_refused_too(self) -> None:
         program = f"""if True:

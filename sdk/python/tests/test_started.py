@@ -69,7 +69,12 @@ class Started(Case):
 
         threads, answered = self.enterContext(ThreadPoolExecutor()), threading.Event()
         self.addCleanup(answered.set)
-        for start in threads.submit, lambda work: threading.Thread(target=work).start(), lambda work: threading.Timer(0, work).start():
+        for start in (
+            threads.submit,
+            lambda work: threading.Timer(0, work).start(),
+            lambda work: threading.Thread(target=work).start(),
+            lambda work: threading.Thread(target=lambda _tariffs: work(), args=[[[n] for n in range(30_000)]]).start(),
+        ):
             with self.subTest(start):
                 self.check_aborts(partial(transfer, start), "wait for it")
 

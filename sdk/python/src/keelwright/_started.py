@@ -16,7 +16,7 @@ from types import FrameType, FunctionType, ModuleType
 from typing import Any, TypeAlias
 
 THREAD_WAIT = 0.25  # a thread can be a moment behind the signal that its handler waited for
-MOST_OBJECTS = 2000  # that are searched for a thread's handle, nearest first
+MOST_OBJECTS = 20_000  # that are searched for a thread's handle. One that holds more may have it.
 
 Work: TypeAlias = asyncio.Task[Any] | concurrent.futures.Future[Any] | threading.Thread
 
@@ -58,7 +58,7 @@ def _was_given(thread: threading.Thread, scope: object) -> bool:
         if id(held) not in seen and gc.is_tracked(held) and not issubclass(type(held), (type, ModuleType, FrameType, asyncio.AbstractEventLoop, asyncio.Future)):
             seen[id(held)] = held
             ahead += (held.__closure__, held.__defaults__, held.__kwdefaults__) if type(held) is FunctionType else gc.get_referents(held)
-    return False
+    return bool(ahead)
 
 
 def _noted(future: Any) -> Any:

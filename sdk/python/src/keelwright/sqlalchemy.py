@@ -98,6 +98,10 @@ def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
     They are given each guest too, in its caller's context. The agent refuses what they may not do there, such as to change the session."""
     guests = NullPool(connect, dialect=engine.dialect)
     event.listen(guests, "connect", lambda conn, record: record.info.update(_infos.get(engine.dialect.get_driver_connection(conn).real, {})))
+    if isinstance(engine.pool, NullPool):  # which connects for each caller
+        for listener in engine.pool.dispatch.connect:
+            if not _is_sqlalchemys(listener):
+                event.listen(guests, "connect", listener)
     if checkouts := [listener for listener in engine.pool.dispatch.checkout if listener is not _note_taken]:
         for name, listeners in ("checkout", checkouts), ("checkin", list(engine.pool.dispatch.checkin)):
             for listener in listeners:
@@ -105,10 +109,19 @@ def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
     return _with_pool(engine, guests)
 
 
+def _is_sqlalchemys(code: object) -> bool:
+    return getattr(code, "__module__", "").startswith("sqlalchemy.")
+
+
 def _checked(engine: Any, is_async: bool) -> Engine:
     # An engine from execution_options has no pool of its own, so a copy of it could not be given one.
     if type(engine) is not Engine or engine.dialect.driver != "psycopg" or engine.dialect.is_async != is_async:
         raise TypeError(f"this needs what {'create_async_engine' if is_async else 'create_engine'} returned, for a URL that begins with postgresql+psycopg://")
+    if not all(_is_sqlalchemys(getattr(engine.pool, method)) for method in ("connect", "_do_get")):
+        raise TypeError(
+            "the engine's pool has its own way to connect, which may depend on its caller, and a transaction's connection is taken before its handler runs: "
+            "use a plain pool, and choose a tenant with SET LOCAL"
+        )
     return engine
 
 

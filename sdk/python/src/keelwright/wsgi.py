@@ -18,6 +18,8 @@ from ._scope import Ordinary
 
 __all__ = ["Middleware"]
 
+_TICKET = "HTTP_KEELWRIGHT_TICKET"
+
 
 class Middleware:
     """Wraps an application, as in app.wsgi_app = Middleware(app.wsgi_app, kw). It also lets each request's own code use the pool."""
@@ -33,7 +35,7 @@ class Middleware:
         if environ.setdefault(ADMITTED_KEY, None):  # a mounted application may have the middleware too
             return self._app(environ, start_response)
         excess = self._backlog.is_excess(environ.get("gunicorn.socket") or environ.get("werkzeug.socket"))
-        if (ticket := environ.pop("HTTP_KEELWRIGHT_TICKET", None)) is None:
+        if (ticket := environ.get(_TICKET)) is None:
             return self._serve_ordinary(Ordinary(excess=excess), environ, start_response)
         try:
             if excess:
@@ -60,6 +62,7 @@ class Middleware:
         reply = link.ask({"op": "join", "ticket": ticket, "request": request})
         if "scope" not in reply:
             return refused(reply)
+        del environ[_TICKET]  # only now, or a request that is repeated after a refusal would pass for an ordinary one
         admitted = environ[ADMITTED_KEY] = Admitted(link, reply, request, around)
         try:
             response = self._hold(environ)

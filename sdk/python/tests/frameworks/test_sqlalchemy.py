@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Any
 
 from shop import ENGINE_URL, Tally
-from sqlalchemy import create_engine, event, insert, select, text
+from sqlalchemy import NullPool, create_engine, event, insert, select, text
 from sqlalchemy.exc import IntegrityError
 from sqlalchemy.ext.asyncio import AsyncSession, create_async_engine
 from sqlalchemy.orm import Session
@@ -95,6 +95,21 @@ class Engines(Case):
         tenant.set("acme")
         self.check_aborts(function, "SET LOCAL")
         self.assertEqual(notes(), ["nobody"])
+
+    def test_a_pool_that_connects_for_each_caller_is_not_passed_over(self) -> None:
+        def function(tx: Transaction) -> None:
+            with db.engine(tx).begin() as conn:
+                conn.execute(text("INSERT INTO notes VALUES (current_setting('app.tenant'))"))
+
+        tenant = contextvars.ContextVar("tenant", default="nobody")
+        engine, kw = create_engine(ENGINE_URL, poolclass=NullPool), self.enterContext(keelwright.Keelwright())
+        event.listen(engine, "connect", lambda driver, _: driver.execute(f"SET app.tenant = {tenant.get()}").connection.commit())
+        db = keelwright.sqlalchemy.Database(kw, engine)
+        self.check_joined(function, ["nobody"], kw)
+        tenant.set("acme")
+        self.check_aborts(function, "SET LOCAL", kw)
+        own = create_engine(ENGINE_URL, poolclass=type("ByTenant", (NullPool,), {"connect": lambda _: None}))
+        self.assertRaisesRegex(TypeError, "its own way to connect", keelwright.sqlalchemy.Database, kw, own)
 
     def test_any_plain_engine_is_refused_even_if_its_error_is_ignored(self) -> None:
         def escaping(escape: Any) -> Any:
