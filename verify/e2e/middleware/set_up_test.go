@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/keelwright/keelwright"
@@ -57,4 +58,22 @@ func TestATicketIsCheckedAgainstThePathAsItWasSent(t *testing.T) {
 			t.Errorf("%s: %v", path, err)
 		}
 	}
+}
+
+func TestAUnaryMethodJoinsWhenItIsCalledAsAStream(t *testing.T) {
+	w := newWorld(t, grpcProtocol("unary", false))
+	billing := w.start("billing", 1, record)
+	conn := must(grpc.NewClient(billing.addresses[0], kwgrpc.DialOptions("billing", grpc.WithTransportCredentials(insecure.NewCredentials()))...))
+	defer conn.Close()
+	if err := w.run(func(ctx context.Context) (err error) {
+		stream := must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, grpc_health_v1.Health_Check_FullMethodName))
+		check(stream.SendMsg(&grpc_health_v1.HealthCheckRequest{Service: "a"}))
+		for err = stream.CloseSend(); err == nil; {
+			err = stream.RecvMsg(new(grpc_health_v1.HealthCheckResponse))
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	w.want(billing, "desk:a")
 }
