@@ -44,6 +44,8 @@ export class InvalidError extends KeelwrightError {}
 export class UnknownOutcomeError extends KeelwrightError {
   /** The outcome is no longer kept. */
   expired = false;
+  /** Another request has committed under this key, so trying again will not help. */
+  keyReused = false;
 }
 
 /** The transaction has committed, but some services did not confirm that, or give their results, in time. */
@@ -89,7 +91,7 @@ export function errorOf(wire: WireError, options?: ErrorOptions): KeelwrightErro
     case "protocol":
       return new UsageError(wire);
     default:
-      return Object.assign(new UnknownOutcomeError(wire), { expired: wire.expired ?? false });
+      return Object.assign(new UnknownOutcomeError(wire), { expired: wire.expired ?? false, keyReused: wire.keyReused ?? false });
   }
 }
 

@@ -28,6 +28,13 @@ test("the trace option is asked in the caller's context, for each step", async (
   assert.equal(String(values.vessel), traceparent(2));
 });
 
+test("another request under a used key says that trying again will not help", async () => {
+  await kw.serve({ vessel: (_, tx) => tx.mayDoNothing() });
+  const options = { key: { service: "vessel", key: "one for two" } };
+  await kw.exec({ vessel: "a" }, options);
+  await assert.rejects(kw.exec({ vessel: "b" }, options), { name: "UnknownOutcomeError", keyReused: true });
+});
+
 test("close lets a request in progress finish", async () => {
   const closing = new Keelwright({ pool: db });
   let closed!: Promise<void>;

@@ -35,6 +35,8 @@ class UnknownOutcomeError(KeelwrightError):
 
     expired: bool = False
     """The outcome is no longer kept."""
+    key_reused: bool = False
+    """Another request has committed under this key, so trying again will not help."""
 
 
 class UnappliedError(KeelwrightError):
@@ -82,7 +84,7 @@ def error_of(reply: Message) -> KeelwrightError:
     if isinstance(error, RefusedError):
         error.retry_after = wire.get("retryAfterMs", 0) / 1000
     elif isinstance(error, UnknownOutcomeError):
-        error.expired = wire.get("expired", False)
+        error.expired, error.key_reused = wire.get("expired", False), wire.get("keyReused", False)
     elif isinstance(error, UnappliedError):
         error.services, error.result = wire.get("services", []), result_of(reply)
     return error

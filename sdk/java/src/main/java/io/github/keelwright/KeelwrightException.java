@@ -43,7 +43,7 @@ public abstract sealed class KeelwrightException extends RuntimeException
       case "unapplied" -> new UnappliedException(message, Result.of(reply), Link.strings(error.path("services")), expired);
       case "call" -> new CallException(message, service, cause, reason);
       case "ended" -> new CallException(message, null, Cause.ABANDONED, message);
-      default -> new UnknownOutcomeException(message, tx, expired);
+      default -> new UnknownOutcomeException(message, tx, expired, error.path("keyReused").asBoolean());
     };
   }
 

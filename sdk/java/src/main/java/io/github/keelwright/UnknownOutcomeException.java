@@ -6,11 +6,17 @@ public final class UnknownOutcomeException extends KeelwrightException {
 
   private final String tx;
   private final boolean expired;
+  private final boolean keyReused;
 
   UnknownOutcomeException(String message, String tx, boolean expired) {
+    this(message, tx, expired, false);
+  }
+
+  UnknownOutcomeException(String message, String tx, boolean expired, boolean keyReused) {
     super(message);
     this.tx = tx;
     this.expired = expired;
+    this.keyReused = keyReused;
   }
 
   /** Returns the id for {@link Keelwright#lookup}. It may be null if the request had a key. */
@@ -21,5 +27,10 @@ public final class UnknownOutcomeException extends KeelwrightException {
   /** Reports whether the outcome is no longer kept, so that asking again will not help. */
   public boolean expired() {
     return expired;
+  }
+
+  /** Reports whether another request has committed under this key, so that trying again will not help. */
+  public boolean keyReused() {
+    return keyReused;
   }
 }
