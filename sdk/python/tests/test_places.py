@@ -26,6 +26,8 @@ WORDS = {
 
 class Places(Routes):
     def attempt(self, route: Handle, place: str, work: Work, declines: bool) -> tuple[bool, bool, int]:
+        done = committed = False
+
         def function(tx: Transaction) -> None:
             nonlocal done
             self.vessel.write(tx, "own")
@@ -44,7 +46,7 @@ class Places(Routes):
             if declines:
                 raise Decline("no")
 
-        request, ended, done, committed = copy_context(), list[tuple[Context, Handle]](), False, False
+        request, ended = copy_context(), list[tuple[Context, Handle]]()
         self.kw.run(lambda tx: ended.append((copy_context(), tx)))
         with suppress(AbortedError):
             self.kw.run(function, read_your_writes=True)
