@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -256,6 +257,22 @@ class HttpTest {
     }));
     returned.countDown();
     assertEquals(List.of(), Cluster.takeNotes("billing"));
+  }
+
+  /** It is marked as expected to fail, as internal/knownbug does in Go. */
+  @Test
+  void aCallThatIsSentAgainAfterATimeoutOnAllOfCountsOnce() {
+    var gaveUp = new CountDownLatch(1);
+    handler = (request, response) -> gaveUp.await();
+    boolean committed = Cluster.commits(desk, () -> {
+      CompletableFuture.allOf(BILLING.sendAsync(get("/"), BodyHandlers.discarding())).completeOnTimeout(null, 1, TimeUnit.MILLISECONDS).join();
+      gaveUp.countDown();
+      BILLING.sendAsync(get("/"), BodyHandlers.discarding()).join();
+    });
+    List<String> notes = Cluster.takeNotes("billing");
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(committed ? List.of("charged") : List.of(), notes),
+        "this test of known bug limit-17 now passes: remove its mark, and the bug from the known issues");
+    Assumptions.assumeTrue(false, "known bug limit-17: failed, as expected: " + failure.getMessage());
   }
 
   @Test
