@@ -127,6 +127,13 @@ test("a request ends soon after its timeout while the agent is paused", async (t
   assert.equal(await Promise.race([answer, sleep(8_000, "still waiting after 8 s", { ref: false })]), "ended");
 });
 
+test("a request keeps its time limit while the agent is paused", { todo: "known bug lang-10" }, async (t) => {
+  const [paused, pause] = await behindRelay(t);
+  pause();
+  const answer = paused.commit({ vessel: "" }, { timeoutMs: 200 }).catch(() => "ended");
+  assert.equal(await Promise.race([answer, sleep(2_000, "still waiting after 2 s")]), "ended");
+});
+
 test("a query ends soon while the agent is paused", async (t) => {
   const [paused, pause] = await behindRelay(t);
   let query!: Promise<string>;
