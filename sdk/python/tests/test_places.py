@@ -25,6 +25,8 @@ WORDS = {
 
 
 class Places(Routes):
+    maxDiff = None
+
     def attempt(self, route: Handle, place: str, work: Work, declines: bool) -> tuple[bool, bool, int]:
         done = committed = False
 

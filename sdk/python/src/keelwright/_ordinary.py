@@ -64,13 +64,16 @@ def trying(scope: Scope) -> Iterator[None]:
 def refuse_nested(op: str) -> None:
     """Refuses a transaction that may be meant as part of another."""
     why = f"{op} cannot be part of another transaction: make a step or a joined call instead, or use keelwright.outside() for one that is separate"
-    if refusals := [scope.fail(UsageError(why)) for scope in _concerned(_ordinary.get())]:
+    if refusals := [scope.fail(UsageError(why)) for scope in _concerned()]:
         raise refusals[0]
 
 
-def _concerned(*places: Ordinary | None) -> list[Scope]:
-    """Returns the scopes for which the calling code may be working."""
-    return [scope for scope in (current.get(), *(each for place in places if place for each in place.scopes())) if scope]
+def _concerned() -> list[Scope]:
+    """Returns the scopes for which the calling code may be working: its own, or else those of its request."""
+    if scope := current.get():
+        return [scope]
+    request = _ordinary.get()
+    return request.scopes() if request else []
 
 
 def shed_once() -> bool:
@@ -88,7 +91,7 @@ def refuse_unless_ordinary(what: str, remedy: str, handler: Ordinary | None = No
     caller = _ordinary.get()
     if caller and caller.outside and not current.get():
         return
-    if refusals := [scope.refuse(what, remedy) for scope in _concerned(handler, caller)]:
+    if refusals := [scope.refuse(what, remedy) for scope in _concerned() + (handler.scopes() if handler else [])]:
         raise refusals[0]
     if any(place and not place.ended for place in (handler, caller)):
         return
