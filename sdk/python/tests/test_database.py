@@ -448,6 +448,15 @@ class Settings(Case):
                 north(conn := super().connect(*args, **options))
                 return conn
 
+        def for_each_borrower(*args: Any, **options: Any) -> Any:
+            def getconn(timeout: float | None = None) -> Any:
+                north(conn := psycopg_pool.ConnectionPool.getconn(pool, timeout))
+                return conn
+
+            pool: Any = psycopg_pool.ConnectionPool(*args, **options)
+            pool.getconn = getconn
+            return pool
+
         north = saying("""SET "app"."region" = 'north'""")
         execute("CREATE FUNCTION choose(name text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.' || name, 'north', false)$$")
         self.addCleanup(execute, "DROP FUNCTION choose")
@@ -457,6 +466,7 @@ class Settings(Case):
             "as it connects": {"connection_class": Regional},
             "by a computed name": {"configure": saying("SELECT set_config('app.' || 'region', 'north', false)")},
             "by a routine": {"configure": saying("SELECT choose('region')")},
+            "for each borrower": {"kind": for_each_borrower},
         }
         if hasattr(psycopg_pool.ConnectionPool, "check_connection"):  # since 3.2
             cases["in a check"] = {"check": north}
