@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -41,31 +40,10 @@ func (h ShardHosts) of(service, number string) string {
 	return ""
 }
 
-// The agent's store is a shard as its records are.
-
-// InitSlots implements [shard.Store].
-func (s *store) InitSlots(ctx context.Context, name string, record []byte) error {
-	return s.WorkStore.(shard.Store).InitSlots(ctx, name, record)
-}
-
-// ReadSlots implements [shard.Store].
-func (s *store) ReadSlots(ctx context.Context) ([][]byte, error) {
-	return s.WorkStore.(shard.Store).ReadSlots(ctx)
-}
-
-// SwapSlots implements [shard.Store].
-func (s *store) SwapSlots(ctx context.Context, slots shard.Range, old, record []byte) error {
-	return s.WorkStore.(shard.Store).SwapSlots(ctx, slots, old, record)
-}
-
-// GuardRows implements [shard.Store].
-func (s *store) GuardRows(ctx context.Context) error {
-	return s.WorkStore.(shard.Store).GuardRows(ctx)
-}
-
-// ShutOutReplicas implements [shard.Store].
-func (s *store) ShutOutReplicas(ctx context.Context) error {
-	return s.WorkStore.(shard.Store).ShutOutReplicas(ctx)
+// A shardStore is the agent's store where its records can be a shard.
+type shardStore struct {
+	*store
+	shard.Store
 }
 
 // Slots implements [shard.Work].
