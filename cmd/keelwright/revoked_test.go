@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,6 +15,7 @@ import (
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 )
 
 // The acceptors start only once the old CA has expired, so the test does not race with that date.
@@ -179,4 +181,71 @@ func TestAnAdminsOldKeyIsNotRevokedWhileItIsInUse(t *testing.T) {
 	s.fails("revoke --replaced"+authority, "admin/admin still uses its old key")
 	s.copyFile("c/admin.toml", "console.toml")
 	s.eventually("revoke --replaced"+authority, "saved by acceptors 0")
+}
+
+// Were it activated, its keys would be revoked while it takes transactions.
+func TestAGroupThatIsBeingCancelledIsNotActivated(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.eventually("status -p c/admin.toml", "1 of 1 acceptors are serving")
+	add := "add c --acceptors " + freeAddress()
+	adding := s.start(add, nil)
+	s.eventually("credentials --authority c/authority.toml", "acceptor/acceptor-16")
+	s.withdrawGroup1()
+	s.start("serve -p c/acceptor-16/acceptor.toml", nil)
+	if err := adding.Wait(); err == nil || !strings.Contains(fmt.Sprint(adding.Stderr), "is being cancelled") {
+		t.Fatalf("add gave %v:\n%s", err, adding.Stderr)
+	}
+	s.ok(add, "group 1 is taking transactions")
+}
+
+// withdrawGroup1 does as much as a cancellation that is killed after its first step.
+func (s shell) withdrawGroup1() {
+	folder := provision.Folder(filepath.Join(s.dir, "c"))
+	if err := folder.Withdraw(s.ctx, config.InGroup(must(config.LoadAuthority(folder.Authority())).Acceptors, 1)); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func TestACancellationIsFinishedByRunningItAgain(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.eventually("status -p c/admin.toml", "1 of 1 acceptors are serving")
+	s.copyFile("c/authority.toml", "other/authority.toml")
+	s.copyFile("c/admin.toml", "other/admin.toml")
+	add := "add c --acceptors " + freeAddress()
+	s.interrupt(add, "starting")
+	s.withdrawGroup1()
+	s.fails(add+" --cancel", "no group has those addresses")
+	s.ok("credentials --authority c/authority.toml", "revoked")
+
+	s.interrupt("add other --acceptors "+freeAddress(), "starting")
+	if _, err := os.Stat(filepath.Join(s.dir, "other/acceptor-32")); err != nil {
+		t.Errorf("another copy of the folder has used the cancelled number: %v", err)
+	}
+}
+
+func TestAServiceThatWasRevokedByItsFileCanBeRemovedAfterARotation(t *testing.T) {
+	knownbug.Fails(t, "guard-2103")
+	s := newShell(t)
+	s.found(1)
+	const authority, status = " --authority c/authority.toml", "status -p c/admin.toml"
+	acceptor := s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.ok("issue service reefer" + authority)
+	stop := s.participate("c/services/reefer.toml", nil)
+	s.await("reefer to connect", func() bool { return s.command(status+" reefer").Run() == nil })
+	stop()
+	s.ok("revoke c/services/reefer.toml" + authority)
+	s.ok("rotate-ca" + authority)
+	s.ok("rotate c/client.toml c/services/yard.toml c/admin.toml c/acceptor-0/acceptor.toml" + authority)
+	s.eventually("rotate-ca --finish"+authority, "Only the CA")
+	s.ok("revoke service/reefer --force" + authority)
+	s.terminate(acceptor)
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.eventually(status, "1 of 1 acceptors are serving")
+	if out := s.ok(status); strings.Contains(out, "reefer") {
+		t.Errorf("the service is still listed:\n%s", out)
+	}
 }

@@ -112,3 +112,9 @@ func (c *Client) checkNotRevoked(cert *x509.Certificate) error {
 	}
 	return nil
 }
+
+// LatestList is the latest signed list that the client has heard of, or nil.
+func (c *Client) LatestList() []byte {
+	trust, _ := c.keyring.Trust()
+	return trust.Signed
+}

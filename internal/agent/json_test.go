@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/keelwright/keelwright"
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
 )
 
@@ -16,6 +17,7 @@ func TestAMisspeltFieldDoesNotPassForNone(t *testing.T) {
 			{"Begin", `{"ops": [{"service": "yard", "text": "3"}]}`, ""},
 			{"Begin", `{"ops": [{"service": "yard", "Text": "3"}]}`, "Text"},
 			{"Begin", `{"ops": [{"service": "yard", "text": "3"}], "coppy": true}`, "coppy"},
+			{"Lookup", `{"id": "` + keelwright.ID{}.String() + `", "copy": "AA==", "wait": "0.001s"}`, ""},
 			{"Submit", `{"ID": "1"}`, "ID"},
 		} {
 			resp := must(client.Post(url+"/"+pb.TransactionServiceName+"/"+c.method, contentType, strings.NewReader(c.body)))

@@ -36,7 +36,7 @@ func TestProfilesFollowTheAuthorityWhateverTheFolderIsCalled(t *testing.T) {
 			}
 		}
 		allList(true)
-		if err := f.Withdraw(t.Context(), added, (*config.Authority).RevokeIssuedTo); err != nil {
+		if err := f.Withdraw(t.Context(), added); err != nil {
 			t.Fatal(err)
 		}
 		allList(false)

@@ -40,7 +40,7 @@ func (o *Operator) Add(ctx context.Context, members []config.Acceptor) error {
 		case g.Stage == protocol.Active:
 			o.Client.Amend(ctx, g)
 		default:
-			o.admit(ctx, s, g)
+			return false, o.admit(ctx, s, g)
 		}
 		return false, nil
 	})
@@ -57,10 +57,10 @@ func (s survey) checkSize(size int) error {
 }
 
 // admit makes a joining group active, if nothing stands in the way.
-func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) {
+func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) error {
 	if late := o.lateServices(s, g.ID); len(late) > 0 {
 		o.say("connecting", "waiting for %d services to connect to group %d: %s", len(late), g.ID, someOf(late))
-		return
+		return nil
 	}
 	// An acceptor holds to the first claim on a number that it hears of, so no two claims can
 	// both get a majority of one group.
@@ -72,16 +72,20 @@ func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) {
 		})
 		if inService := other.Stage == protocol.Active || other.Stage == protocol.Retiring; inService && claims < o.Client.Majority(other.ID) {
 			o.say("enrolling", "waiting for a majority of group %d to record group %d", other.ID, g.ID)
-			return
+			return nil
 		}
 	}
 	if _, err := s.anyServing(); err != nil {
 		o.say("enrolling", "waiting for an acceptor of the cluster to answer")
-		return
+		return nil
+	}
+	if o.cancelled != nil && o.cancelled() {
+		return refuse("group %d is being cancelled, but its machines have been started: run this again to finish adding it", g.ID)
 	}
 	o.say("activating", "the services have connected to group %d", g.ID)
 	g.Stage = protocol.Active
 	o.Client.Amend(ctx, g)
+	return nil
 }
 
 // lateServices are those that an active group can reach, and a majority of this one cannot.

@@ -29,6 +29,8 @@ type Operator struct {
 	AcceptZoneRisk bool // allows a group that the loss of one zone would stop
 
 	said Progress
+
+	cancelled func() bool // reports whether the group that is being added has been withdrawn; may be nil
 }
 
 // Progress is where a change has got to.
