@@ -147,7 +147,7 @@ func (s *shared) Evict(part keelwright.Part) bool {
 
 func (s *shared) Held(ctx context.Context) ([]keelwright.Part, error) {
 	held, err := s.store.Held(ctx)
-	// A call with a deadline is not such a look. It is for a client that waits to read its writes, and adopts nothing.
+	// A call with a deadline is not such a look. It is for a mark, or a client that waits to read its writes, and adopts nothing.
 	if _, forClient := ctx.Deadline(); forClient || err != nil {
 		return held, err
 	}
