@@ -195,6 +195,11 @@ func TestARevokedAcceptorCannotInventAGeneration(t *testing.T) {
 		t.Fatal(err)
 	}
 	want("after replace", "/8")
+	o.Acceptors[0].Generation = 9
+	if err := errors.Join(o.Revoke(pki.HolderID(holder, 8)), o.Admit(0)); err != nil {
+		t.Fatal(err)
+	}
+	want("after a replacement that an earlier release began", "/9")
 }
 
 func TestACopyWithNoKeyCanBeMadeAgainAfterARotation(t *testing.T) {
