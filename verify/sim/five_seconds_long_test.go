@@ -106,30 +106,32 @@ func TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan(t *testing.T) {
 			w.inflict(fault{name: "kill", processes: w.stores[0].processes, kill: true}, time.Hour)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			playAsDeployed(t, func(p *plan) { p.manyWipes = true }, func(w *world) {
-				c := w.clients[0]
-				lookUp := func(epoch protocol.Epoch, services []string) {
-					tx := w.mint(epoch, services)
-					c.do(func() { c.lookUp(tx) })
-				}
-				old := c.epochs[0]
-				w.submitNow(w.mint(old, w.services)).stuck = w.services[2] // so that somebody vouches for the epoch
-				w.runFor(50 * ms)
-				harm(w)
-				w.runFor(settleTime)
-				for range 8000 {
-					lookUp(old, w.services)
-					w.runFor(ms)
-				}
-				stuck := len(c.calls)
-				lookUp(c.epochs[0], w.services[1:])
-				if w.runFor(settleTime); stuck < 8000 || len(c.calls) != stuck {
-					t.Errorf("%d calls waited before the last lookup, and %d five seconds after it", stuck, len(c.calls))
-				}
-			})
-		})
+		t.Run(name, func(t *testing.T) { lookUpBehindStuckOnes(t, harm) })
 	}
+}
+
+func lookUpBehindStuckOnes(t *testing.T, harm func(*world)) {
+	playAsDeployed(t, func(p *plan) { p.manyWipes = true }, func(w *world) {
+		c := w.clients[0]
+		lookUp := func(epoch protocol.Epoch, services []string) {
+			tx := w.mint(epoch, services)
+			c.do(func() { c.lookUp(tx) })
+		}
+		old := c.epochs[0]
+		w.submitNow(w.mint(old, w.services)).stuck = w.services[2] // so that somebody vouches for the epoch
+		w.runFor(50 * ms)
+		harm(w)
+		w.runFor(settleTime)
+		for range 8000 {
+			lookUp(old, w.services)
+			w.runFor(ms)
+		}
+		stuck := len(c.calls)
+		lookUp(c.epochs[0], w.services[1:])
+		if w.runFor(settleTime); stuck < 8000 || len(c.calls) != stuck {
+			t.Errorf("%d calls waited before the last lookup, and %d five seconds after it", stuck, len(c.calls))
+		}
+	})
 }
 
 // A slow service takes two seconds. A phase that waited for a majority to return says nothing of how long an abort takes.
@@ -343,27 +345,7 @@ func TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices(t *testing
 	t.Parallel()
 	play := func(t *testing.T, roundTrip, syncTime time.Duration, steady bool) {
 		for seed := uint64(1); seed <= 6; seed++ {
-			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-				playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss, p.steadySyncs = 5, roundTrip/2, 0.05, steady }, func(w *world) {
-					epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
-					var services []*process
-					for _, s := range w.stores {
-						services = append(services, s.processes...)
-					}
-					w.inflict(fault{name: "slow disk", processes: services, syncTime: syncTime}, time.Hour)
-					w.after(diesAt-w.now, func() {
-						w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()])
-						w.inflict(w.cut("cut", []*process{w.acceptors[epoch.Series.Nth(1, 5)].process}, services), time.Hour)
-					})
-					demandP4(t, w, w.now, diesAt+settleTime+2*time.Second, func() {
-						if w.now < diesAt {
-							if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
-								tx.stuck = w.services[1]
-							}
-						}
-					})
-				})
-			})
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { loseCoordinatorAndCutOffTheNext(t, seed, roundTrip, syncTime, steady) })
 		}
 	}
 	t.Run("control, at 80 ms", func(t *testing.T) { play(t, 80*ms, ms, false) })
@@ -372,6 +354,28 @@ func TestP4HoldsWhenACoordinatorDiesAndTheNextIsCutOffFromTheServices(t *testing
 	t.Run("at 80 ms, with slow stores", func(t *testing.T) {
 		knownbug.MayFail(t, "check-40") // in a few seeds of a hundred, one answer of a store takes over two seconds
 		play(t, 80*ms, 600*ms, false)
+	})
+}
+
+func loseCoordinatorAndCutOffTheNext(t *testing.T, seed uint64, roundTrip, syncTime time.Duration, steady bool) {
+	playSeedAsDeployed(t, seed, func(p *plan) { p.size, p.link.Delay, p.link.Loss, p.steadySyncs = 5, roundTrip/2, 0.05, steady }, func(w *world) {
+		epoch, diesAt := w.clients[0].epochs[0], w.now+5*time.Second
+		var services []*process
+		for _, s := range w.stores {
+			services = append(services, s.processes...)
+		}
+		w.inflict(fault{name: "slow disk", processes: services, syncTime: syncTime}, time.Hour)
+		w.after(diesAt-w.now, func() {
+			w.killFor(time.Hour, w.acceptors[epoch.Series.Opener()])
+			w.inflict(w.cut("cut", []*process{w.acceptors[epoch.Series.Nth(1, 5)].process}, services), time.Hour)
+		})
+		demandP4(t, w, w.now, diesAt+settleTime+2*time.Second, func() {
+			if w.now < diesAt {
+				if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
+					tx.stuck = w.services[1]
+				}
+			}
+		})
 	})
 }
 

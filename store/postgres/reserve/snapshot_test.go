@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -80,16 +81,7 @@ func bookBesideASnapshot(t *testing.T, duration time.Duration, versions int) {
 	store, cluster := &timedStore{Store: h.store, began: map[keelwright.Part]time.Time{}}, keelwrighttest.New(t)
 	cluster.Serve(store, "vessel")
 	client := cluster.Client()
-	dump, err := h.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
-	h.ok(err)
-	defer dump.Rollback()
-	_, err = dump.Exec(`SELECT`)
-	h.ok(err)
-	if versions > 0 { // deleted rows with its key cost a lookup the same, and are quick to make while there is no index
-		h.Do(`ALTER TABLE vessels DROP CONSTRAINT vessels_pkey CASCADE`,
-			fmt.Sprintf(`INSERT INTO vessels SELECT 0, -1 FROM generate_series(1, %d)`, versions), adjusting+`DELETE FROM vessels WHERE free < 0`,
-			`UPDATE vessels SET free = free WHERE name = '0'`, `ALTER TABLE vessels ADD PRIMARY KEY (name)`, `ALTER TABLE bookings ADD FOREIGN KEY (vessel) REFERENCES vessels`)
-	}
+	h.keepSnapshot(t, versions)
 
 	var bookings sync.WaitGroup
 	var inProgress, told atomic.Int64
@@ -128,4 +120,43 @@ func bookBesideASnapshot(t *testing.T, duration time.Duration, versions int) {
 		t.Errorf("the longest part took %v, and %d of %d commits are applied", store.longest, applied, told.Load())
 	}
 	t.Logf("%d have committed, and the longest took %v", told.Load(), store.longest)
+}
+
+// keepSnapshot does as pg_dump would until the test ends, and gives vessel 0 some old versions.
+func (h *harbor) keepSnapshot(t *testing.T, versions int) {
+	dump, err := h.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
+	h.ok(err)
+	t.Cleanup(func() { _ = dump.Rollback() })
+	_, err = dump.Exec(`SELECT`)
+	h.ok(err)
+	if versions > 0 { // deleted rows with its key cost a lookup the same, and are quick to make while there is no index
+		h.Do(`ALTER TABLE vessels DROP CONSTRAINT vessels_pkey CASCADE`,
+			fmt.Sprintf(`INSERT INTO vessels SELECT 0, -1 FROM generate_series(1, %d)`, versions), adjusting+`DELETE FROM vessels WHERE free < 0`,
+			`UPDATE vessels SET free = free WHERE name = '0'`, `ALTER TABLE vessels ADD PRIMARY KEY (name)`, `ALTER TABLE bookings ADD FOREIGN KEY (vessel) REFERENCES vessels`)
+	}
+}
+
+// The versions stand for those that a hot row gathers during a dump.
+func TestAHotRowKeepsItsRateBesideADump(t *testing.T) {
+	knownbug.MayFail(t, "record-6")
+	h, cluster, n := newHarbor(t), keelwrighttest.New(t), 0
+	h.Do(`INSERT INTO vessels SELECT n, 1e9 FROM generate_series(0, 1000) AS n`)
+	cluster.Serve(h.store, "vessel")
+	commitsInASecond := func(vessel string) (commits int) {
+		for began := time.Now(); time.Since(began) < time.Second; n++ {
+			op := keelwright.Op{Service: "vessel", Payload: request(n, order{Vessel: vessel, Slots: 1}).Payload}
+			if _, err := cluster.Client().Commit(t.Context(), op); err == nil {
+				commits++
+			}
+		}
+		return commits
+	}
+	before := commitsInASecond("1000")
+	if !within(5*time.Second, func() bool { held, err := h.store.Held(t.Context()); return err == nil && len(held) == 0 }) {
+		t.Fatal("parts are still held")
+	}
+	h.keepSnapshot(t, 100_000)
+	if after := commitsInASecond("0"); after < before/2 {
+		t.Errorf("%d committed in a second before the snapshot, and %d beside it, of %d calls in all", before, after, n)
+	}
 }
