@@ -1,5 +1,7 @@
 # check-3. A lookup waited behind thousands that could have no answer
 
+**Open.** The fix below misses a service whose disk is stalled. `TestLookupsThatWaitForAStalledDiskLeaveRoomForOneThatDoesNot` (`verify/sim`) shows that.
+
 **How it showed.** At the end of the audit's `force`, one client looks up about 8,000 ids whose disks were all lost, and then later ones. Up to three of those, which had reached no service, were answered after 5.00 s (seeds 811515052 and 917780806). No lock waited.
 
 **Cause.** An acceptor runs 4,096 recoveries by id alone for each credential. The hopeless ones took every place, so the others were ignored, and asked again each second until a place was free. The same happened, for as long as the client kept asking, behind lookups whose first service was down while an acceptor was away.

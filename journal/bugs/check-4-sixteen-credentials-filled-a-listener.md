@@ -1,5 +1,7 @@
 # check-4. Sixteen credentials could keep everybody else from connecting
 
+**Open.** After the fix below, hundreds of credentials together can still fill a listener. `TestManyCredentialsTogetherLeaveRoomForAnothersSession` (`internal/node`) shows that with a small one.
+
 **How it showed.** Each opened its 1,024 sessions. The acceptor then took no other, not even a restarted service's or acceptor's.
 
 **Cause.** The shares added up to the listener's whole bound, of 16,384.

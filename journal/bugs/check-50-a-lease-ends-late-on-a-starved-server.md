@@ -1,6 +1,6 @@
 # check-50. A lease ends late on a database server that is short of CPU
 
-**A limit,** among the guarantees' assumptions. No outcome changes.
+**Open.** No outcome changes. A server with no processor is among the guarantees' assumptions, but one that the service's own work has swamped is not. That has no marked test, since it takes saturated cores. The audit's runs below show it.
 
 **How it showed.** In the audit's `sql-schema` at 335b50f7 (seed 1865755570), four pieces of work in MariaDB stayed open for 3.3 to 3.57 s. The server's threads were queueing for a processor by 15 to 19 s a second.
 That is taken for the cause, since the services' own timers were under 0.1 s late. The statements were not traced.

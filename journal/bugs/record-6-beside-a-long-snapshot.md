@@ -1,5 +1,7 @@
 # record-6. The reservation store was late beside a very long snapshot
 
+**Open.** The late locks are fixed, but the rate still falls. In `TestAHotRowKeepsItsRateBesideADump` (`store/postgres/reserve`), one caller fell from 147 commits a second to 23, on a busy machine.
+
 **How it showed.** While a snapshot is kept, each use of a hot row passes all its versions since then. With 5,000 bookings a second offered on skewed rows, the longest part took 4.2 s after twelve minutes, from the start of its prepare until its outcome was applied.
 With two million versions made beforehand it took 5.0 to 6.0 s, in four runs.
 

@@ -1,5 +1,7 @@
 # time-17. On slow disks, a live coordinator's transactions were aborted as abandoned
 
+**Open.** After the fix below, a slow service is still aborted with syncs of up to 200 ms. In `TestASlowServiceCommitsOnVerySlowDisks` (`verify/sim`), 6 to 58 transactions in 100 are, in six seeds. That is far more than was first measured, and is the same at 9d016a19.
+
 **How it showed.** With syncs of up to 50 ms and nothing down, one in twenty of the transactions of a service that takes two seconds was aborted.
 
 **Cause.** After a second the services ask another acceptor, which probes. The coordinator's answer waited for a sync of other transactions' records, and the others' did not, so the prober concluded that nobody was driving.

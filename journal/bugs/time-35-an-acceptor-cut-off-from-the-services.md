@@ -1,5 +1,7 @@
 # time-35. An acceptor that is cut off from the services holds up another's recovery
 
+**Open.** After the fix below, a few seeds still miss where the stores' syncs vary widely about 300 ms. `TestP4HoldsWhenAnAcceptorIsCutOffFromStoresWhoseSyncsVaryWidely` (`verify/sim`) has the three in a hundred that did, with waits of up to 6.9 s.
+
 **How it showed.** It took five acceptors, of which one was away and another could not reach the services, and a hung handler. No outcome changed. In the simulator, with 5% loss, and seeds that were not used in making the fix:
 
 | round trip, ms | the services' mean sync, ms | seeds | missed before | missed now | slowest before, s | slowest now, s |
