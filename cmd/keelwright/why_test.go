@@ -209,6 +209,9 @@ func TestTheConsoleSaysWhyInABrowser(t *testing.T) {
 	s.start("console --json -p c/admin.toml", &console)
 	b := s.browse(program, console.URL+"&tx="+result.ID.String())
 	b.see("recent", "not submitted", "billing: failed")
+	if shown := must(b.evaluate(`document.body.innerText`)); strings.Contains(shown, "no such table") {
+		t.Errorf("the console shows a handler's error:\n%s", shown)
+	}
 	b.see("tx-time", "in all", "calling services", "billing's vote")
 	b.see("trouble", "is committed, and not applied", "its store has failed")
 	if *pictures != "" {

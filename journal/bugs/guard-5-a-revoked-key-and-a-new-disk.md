@@ -1,6 +1,6 @@
 # guard-5. A revoked acceptor's key worked again through a new disk
 
-**A limit.** [The guarantees](../../docs/concepts/guarantees.md#assumptions) state it. It remains if the acceptor has lost everything but a profile from before the revocation.
+**Open.** [The guarantees](../../docs/concepts/guarantees.md#assumptions) state it. It remains if the acceptor has lost everything but a profile from before the revocation.
 
 **How it showed.** An acceptor rejoined with an empty disk, and met the thief first. It passed on the thief's claim that another had been replaced, and that one stopped for good.
 
@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Why the rest has no fix.** An acceptor with an empty disk and a profile from before the revocation knows nothing of it. To that acceptor the thief is a member, and the two are a majority that P4 requires to decide. Waiting for every member instead would freeze locks after one lost disk and one crash. Having `rejoin` fetch the list from those that answer would narrow the window, but not in this history, where only the thief answers.
+
+**A second reading** found that the argument covers only the rejoined acceptor. The others take its word for a replacement, and could demand the authority's signature instead. That has not been tried, so the bug is open.
