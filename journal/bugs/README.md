@@ -13,7 +13,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
 | [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | fixed |
-| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | a limit |
+| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | open |
 | [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
@@ -413,7 +413,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
 | [guard-4](guard-4-a-printed-key.md) | The commands printed the private key in `KEELWRIGHT_PROFILE` | fixed |
-| [guard-5](guard-5-a-revoked-key-and-a-new-disk.md) | A revoked acceptor's key worked again through a new disk | a limit |
+| [guard-5](guard-5-a-revoked-key-and-a-new-disk.md) | A revoked acceptor's key worked again through a new disk | open |
 | [guard-6](guard-6-the-liveness-probe.md) | Anybody who reached the metrics port could fail the liveness probe | fixed |
 | [guard-7](guard-7-an-earlier-ca.md) | Returning to an earlier CA revived its revoked keys | fixed |
 | [guard-8](guard-8-endless-resends.md) | One client could have an acceptor resend to it without end | fixed |
@@ -438,7 +438,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | a limit |
 | [time-15](time-15-a-slow-service-was-aborted-after-an-outage.md) | A slow service's transactions were aborted for seconds after an outage | fixed |
 | [time-16](time-16-a-slow-service-never-committed-on-long-links.md) | A slow service never committed on long links | fixed |
-| [time-17](time-17-a-live-coordinator-was-taken-for-dead.md) | On slow disks, a live coordinator's transactions were aborted as abandoned | fixed |
+| [time-17](time-17-a-live-coordinator-was-taken-for-dead.md) | On slow disks, a live coordinator's transactions were aborted as abandoned | open |
 | [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | a limit |
 | [time-19](time-19-a-call-whose-context-ends-at-once.md) | A call whose context ends within 200 ms can be refused with a majority up | fixed |
 | [time-20](time-20-the-lab-lost-a-lifes-syncs.md) | The lab lost the count of a dead machine's syncs | fixed |
@@ -446,7 +446,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-23](time-23-a-tenants-schema-hid-the-floor.md) | A handler that had chosen a tenant's schema could not queue a statement | fixed |
 | [time-24](time-24-a-ballot-waited-for-a-dead-acceptor.md) | On long links, a recovery began a ballot that needed the dead acceptor | fixed |
 | [time-28](time-28-a-quick-restart-on-long-links.md) | On long links, a coordinator that restarts at once holds up the aborts that it left | fixed |
-| [time-35](time-35-an-acceptor-cut-off-from-the-services.md) | An acceptor that is cut off from the services holds up another's recovery | fixed |
+| [time-35](time-35-an-acceptor-cut-off-from-the-services.md) | An acceptor that is cut off from the services holds up another's recovery | open |
 | [time-50](time-50-a-service-was-pressed-only-once.md) | A late service was pressed for its vote only once | fixed |
 | [time-51](time-51-a-slow-service-loses-its-coordinator.md) | A slow handler on slow stores misses the five seconds if its coordinator and client die | fixed |
 | [time-60](time-60-a-pressed-veto-was-thrown-away.md) | A veto that answered a press for a direct vote was thrown away | fixed |
@@ -464,7 +464,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-3](record-3-postgres-votes-without-fsync.md) | PostgreSQL voted on a server that had stopped syncing | fixed |
 | [record-4](record-4-a-slow-service-was-refused.md) | A slow but healthy service had nearly everything refused | fixed |
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
-| [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was late beside a very long snapshot | fixed |
+| [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was late beside a very long snapshot | open |
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
 | [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | the price of an odd group |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
@@ -472,8 +472,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-20](record-20-a-stall-beside-a-low-disk.md) | While one disk was nearly full, a moment's stall of another acceptor had transactions refused | fixed |
 | [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | fixed |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
-| [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | fixed |
-| [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | fixed |
+| [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | open |
+| [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | open |
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | partly open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
 | [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | partly open |
@@ -511,7 +511,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-30](check-30-maintenance-that-begins-during-a-review.md) | Maintenance that began during a review kept a dead replica's parts held for ten seconds | fixed |
 | [check-31](check-31-one-failure-of-a-keys-store.md) | A passing failure of a key's store made a repeat *unknown* | fixed |
 | [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | a limit |
-| [check-50](check-50-a-lease-ends-late-on-a-starved-server.md) | A lease ends late on a database server that is short of CPU | a limit |
+| [check-50](check-50-a-lease-ends-late-on-a-starved-server.md) | A lease ends late on a database server that is short of CPU | open |
 | [check-52](check-52-idle-connections-filled-a-server.md) | Two idle replicas kept every connection of a MariaDB server | fixed |
 | [check-53](check-53-the-identity-waited-for-maintenance.md) | In MariaDB, a dead replica's locks outlasted five seconds while the store's tables were optimized | fixed |
 | [check-200](check-200-steps-were-checked-in-square-time.md) | The lab's check of steps took time that grew with the square of the bookings | fixed |
@@ -674,3 +674,56 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | open |
 | [sql-1017](sql-1017-sold-out-of-what-a-custom-held.md) | `Take` said "sold out" of stock that a `Custom` only held | fixed |
 | [user-1007](user-1007-gorm-upsert-ids.md) | With the guide's GORM line for MariaDB, an upsert returned other rows' ids | fixed |
+| [core-1004](core-1004-a-crash-loop-stops-a-group.md) | One acceptor in a crash loop can stop a group of six | open |
+| [guard-2101](guard-2101-a-cancellation-revoked-an-active-group.md) | `add --cancel` revoked a group that became active while it ran | fixed |
+| [guard-2102](guard-2102-an-interrupted-cancellation.md) | An interrupted `add --cancel` could not be finished | fixed |
+| [guard-2103](guard-2103-a-revoked-service-stays-listed.md) | A service that was revoked by its file cannot be removed once the CA has been rotated | open |
+| [guard-2104](guard-2104-another-copy-used-a-cancelled-number.md) | After a cancellation from another copy of the folder, `add` issued revoked keys and hung | fixed |
+| [guard-2105](guard-2105-lookup-refused-begins-reply.md) | The agent's `Lookup` refused `Begin`'s reply if that had a copy | fixed |
+| [guard-2107](guard-2107-an-earlier-replace-was-barred.md) | With external certificates, a replacement that `9d016a19`'s command began could not be finished | fixed |
+| [lang-1001](lang-1001-a-batch-reported-rows-that-were-undone.md) | A JDBC batch reported rows that had been undone | fixed |
+| [lang-1002](lang-1002-a-routes-handle-called-out-of-run.md) | A call through a route's handle outlasted the abort of its `run` | fixed |
+| [lang-1003](lang-1003-a-second-handler-ran-outside.md) | A second wrapped handler of a joined request ran outside the transaction | fixed |
+| [lang-1004](lang-1004-a-pools-listener-missed-its-caller.md) | A pool's listener did not see the handler, so a write went to another tenant | fixed |
+| [lang-1007](lang-1007-values-were-read-late.md) | A joined client of `pg` read a query's values late | fixed |
+| [lang-1008](lang-1008-a-generator-reused-its-row.md) | `executemany` wrote a generator's last row every time | fixed |
+| [lang-1009](lang-1009-hooks-ran-with-no-connection.md) | Spring's hooks ran before the outcome when it had no connection to commit | fixed |
+| [lang-2002](lang-2002-an-object-of-a-lost-try.md) | SQLAlchemy did not save again what a lost try had saved | fixed |
+| [lang-2003](lang-2003-a-mappers-cache-kept-an-abort.md) | Hibernate's shared cache kept an aborted transaction's values | fixed |
+| [lang-2005](lang-2005-an-interceptor-inside-the-boundary.md) | An interceptor after `ServerOptions` was inside the handler's boundary | fixed |
+| [lang-2006](lang-2006-a-full-pool-lost-the-context.md) | A handler's query on another `pg.Pool` passed while that pool was full | fixed |
+| [lang-2101](lang-2101-a-library-believed-a-receipt.md) | A library believed receipts that came with a server error | fixed |
+| [lang-2102](lang-2102-a-listener-ended-the-process.md) | A pool's listener ended a Node process | fixed |
+| [lang-2103](lang-2103-a-pools-subclass-was-passed-over.md) | A handle went round a pool's subclass that chose the tenant | fixed |
+| [lang-2104](lang-2104-a-large-argument-hid-a-handle.md) | A thread's large argument hid its handle | fixed |
+| [lang-2105](lang-2105-a-refused-request-lost-its-ticket.md) | A WSGI request that was repeated after a refusal ran as an ordinary one | fixed |
+| [lang-2107](lang-2107-a-reused-key-looked-worth-retrying.md) | A library could not tell a reused key from a lost answer | fixed |
+| [lang-2108](lang-2108-a-unary-method-as-a-stream.md) | A unary gRPC method that was called as a stream always aborted | fixed |
+| [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright is told *aborted*, and its write stays | open |
+| [limit-7](limit-7-a-task-was-not-waited-for.md) | Python committed half a handler that did not wait for its task | fixed |
+| [limit-17](limit-17-a-timeout-on-allof.md) | In Java, a call still counts after a timeout on `allOf` | open |
+| [limit-18](limit-18-join-in-middleware.md) | `Join` in middleware can commit half a handler | open |
+| [limit-33](limit-33-a-later-call-finds-its-replica-by-chance.md) | A later joined call finds its replica only by chance | open |
+| [limit-34](limit-34-a-temporary-table-looks-like-a-migration.md) | In MySQL, anybody's temporary table makes transactions wait | open |
+| [open-12](open-12-a-kept-outside-context.md) | A write with a kept `Outside` context outlasts an abort | open |
+| [open-17](open-17-a-missing-part-holds-up-a-retirement.md) | A part that no store holds can keep `retire` from ending | open |
+| [open-18](open-18-a-series-names-a-dead-disk.md) | In an even group, a series can name a dead disk for a healthy member | open |
+| [open-20](open-20-invented-transactions-shut-others-out.md) | A service's invented transactions have others' work refused | open |
+| [open-22](open-22-a-large-fleet-after-a-blackout.md) | With 4,000 endpoints on one machine, locks outlast five seconds after a blackout | open |
+| [open-25](open-25-empty-acceptors-on-very-slow-disks.md) | On very slow disks, locks outlast five seconds when two acceptors start empty | open |
+| [open-29](open-29-restarts-after-a-replacement.md) | If every member restarts after a replacement, older transactions wait as after a blackout | open |
+| [open-30](open-30-work-behind-an-agent-outlasted-its-lease.md) | Work behind an agent was open for more than three seconds | open |
+| [open-31](open-31-bystanders-of-a-slow-service-failed.md) | Bookings that touched no faulty service failed beside a slow one | open |
+| [open-32](open-32-separate-clients-conflict-on-hot-rows.md) | Separate clients that take the same rows mostly fail with conflicts | open |
+| [open-40](open-40-a-quick-release-has-work-refused.md) | While a release starts thousands of processes, much work is refused | open |
+| [open-42](open-42-some-vetoes-are-never-pruned.md) | Some vetoes and floors are never pruned | open |
+| [read-6](read-6-a-late-import-was-unguarded.md) | A handler that was the first to import psycopg wrote unguarded | fixed |
+| [record-1004](record-1004-a-redirect-is-a-ninth-try.md) | After slots have moved, `Run` calls its function more than eight times | open |
+| [sql-2101](sql-2101-relays-took-the-lease-from-each-other.md) | After a broker's outage, relays took the lease from each other and published nothing | fixed |
+| [sql-2102](sql-2102-a-stale-write-that-changed-nothing.md) | A stale write passed if a part had taken just the stated difference | fixed |
+| [sql-2103](sql-2103-a-guard-stopped-the-earlier-release.md) | A new guard made replicas of `9d016a19` refuse a table with a deferrable key | fixed |
+| [sql-2104](sql-2104-a-batch-erased-a-poolers-setting.md) | A batch erased a pooled session's own custom settings | open |
+| [sql-2105](sql-2105-an-outcome-starved-behind-claims.md) | An outcome starved behind ever newer claims | fixed |
+| [stress-1001](stress-1001-an-overload-of-keyed-calls.md) | With many clients, an overload of keyed calls stops nearly all commits | open |
+| [user-1005](user-1005-a-path-was-escaped-afresh.md) | A Go service refused a joined path with a bar or a caret | fixed |
+| [user-1008](user-1008-close-discarded-a-handlers-work.md) | TypeScript's `close` discarded a handler's work before its vote | fixed |
