@@ -6,6 +6,6 @@
 
 **Fix.** The counts all say that the batch failed. In auto-commit mode the try aborts if the driver would have kept rows. Keeping those would need the driver's own division of the batch, which it does not show. An error that is only the driver's undoes nothing.
 
-**Test.** `aTransactionDoesNotCommitWithoutTheRowsThatABatchWouldHaveKept`, `aWriteStaysIfOnlyTheDriverFindsFaultWithIt`, and `same-as-plain.test.mts`.
+**Test.** `aTransactionDoesNotCommitWithoutTheRowsThatABatchWouldHaveKept`, `aWriteStaysIfOnlyTheDriverFindsFaultWithIt`, and `same-as-plain.test.mts`. The program that first showed the bug now stops with an error.
 
 **Cost.** A try cannot go on after such a batch.

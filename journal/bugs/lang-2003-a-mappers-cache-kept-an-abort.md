@@ -6,6 +6,6 @@
 
 **Fix.** A commit that Hibernate, EclipseLink or MyBatis makes is refused, unless the application says that the cache is off. An integrator could read that setting, but only for one version of one mapper.
 
-**Test.** `aMapperIsNotToldOfACommitUnlessItsSharedCacheIsSaidToBeOff`, with a stand-in for Hibernate. The other two mappers have not been run.
+**Test.** `aMapperIsNotToldOfACommitUnlessItsSharedCacheIsSaidToBeOff`, with a stand-in for Hibernate. The other two mappers have not been run. The program that first showed the bug now stops with an error.
 
 **Cost.** A walk of the stack at each commit, and one argument for each user of a mapper.
