@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/knownbug"
+)
+
+// The client asks as a console does, with a profile from before the revocation. The revoked acceptor is the first to answer,
+// and its profile says that acceptor 0 has been replaced.
+func TestACommandForgetsARevokedAcceptorsLayoutOnceItKnowsOfTheRevocation(t *testing.T) {
+	for name, edited := range map[string]bool{"control, the layout is true": false, "it is false": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			if edited {
+				knownbug.MayFail(t, "guard-2106")
+			}
+			s.found(3)
+			s.copyFile("c/admin.toml", "old.toml")
+			if err := os.Rename(filepath.Join(s.dir, "c/acceptor-2"), filepath.Join(s.dir, "revoked")); err != nil {
+				t.Fatal(err)
+			}
+			console := must(admin.NewClient(must(config.Load(filepath.Join(s.dir, "old.toml")))))
+			const serve0, serve1 = "serve -p c/acceptor-0/acceptor.toml", "serve -p c/acceptor-1/acceptor.toml"
+			first, second := s.start(serve0, nil), s.start(serve1, nil)
+			s.await("a majority", func() bool { return len(admin.Silent(console.Status(s.ctx))) == 1 })
+			s.eventually("revoke acceptor/acceptor-2 --authority c/authority.toml", "saved by acceptors")
+			s.terminate(first)
+			s.terminate(second)
+
+			path := filepath.Join(s.dir, "revoked/acceptor.toml")
+			profile := must(config.Load(path))
+			if edited {
+				profile.Acceptors[0].Generation = 9 << 32
+			}
+			if err := errors.Join(os.Remove(path), profile.Save(path), os.RemoveAll(profile.Server.Dir)); err != nil {
+				t.Fatal(err)
+			}
+			s.ok("rejoin -p revoked/acceptor.toml")
+			s.start("serve -p revoked/acceptor.toml", nil)
+			s.await("the revoked acceptor to answer", func() bool { return len(admin.Silent(console.Status(s.ctx))) == 2 })
+
+			s.start(serve0, nil)
+			s.start(serve1, nil)
+			s.await("news of the revocation", func() bool { return strings.Contains(console.Status(s.ctx)[2].Error, "revoked") })
+			if group, known := console.Layout().Group(0); known && group.Hosts[0].Generation > 0 {
+				t.Errorf("the client still believes that acceptor 0 was replaced: %+v", group.Hosts[0])
+			}
+		})
+	}
+}
