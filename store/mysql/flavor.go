@@ -70,7 +70,7 @@ func findFlavor(ctx context.Context, plain driver.Connector) (*flavor, error) {
 	var release, connection, results string
 	var clock [2]string
 	for i := range clock {
-		if err := db.QueryRowContext(ctx, `SELECT VERSION(), @@timestamp, `+characterSets+` LIMIT 1`).Scan(&release, &clock[i], &connection, &results); err != nil {
+		if err := db.QueryRowContext(ctx, `SELECT VERSION(), CAST(@@timestamp AS BINARY), `+characterSets+` LIMIT 1`).Scan(&release, &clock[i], &connection, &results); err != nil {
 			return nil, err
 		}
 	}
