@@ -165,7 +165,8 @@ func TestARefusedSplitLeavesAnEmbeddedStoreWhole(t *testing.T) {
 	b.add()
 	other := newEmbedded(t).(embeddedBranch)
 	b.wantError(b.start(0, other.open(), keelwright.WithShards(1)).Wait(), keelwright.ErrWrongStore.Error())
-	if err := other.Update(b.ctx(), service, func(tx *embedded.Tx) error { return tx.Add("c", 1) }); err != nil {
+	check(other.Close())
+	if err := openEmbedded(t, other.dir).Update(b.ctx(), service, func(tx *embedded.Tx) error { return tx.Add("c", 1) }); err != nil {
 		t.Error(err)
 	}
 }
