@@ -63,7 +63,7 @@ func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
 }
 
 // serveSlots lets a store fence what its program does outside transactions, in a participant that runs until its context ends.
-func (s *sharding) serveSlots(running context.Context) {
+func (s *sharding) serveSlots(running context.Context, names []string) {
 	if s == nil {
 		return
 	}
@@ -82,7 +82,7 @@ func (s *sharding) serveSlots(running context.Context) {
 		}
 		return ctx.Err()
 	}
-	direct.ServeSlots(shard.Server{Doubts: s.doubts, Await: await, AwaitRead: func() error {
+	direct.ServeSlots(shard.Server{Service: shard.Service(names[0]), Doubts: s.doubts, Await: await, AwaitRead: func() error {
 		if refusal := context.Cause(running); errors.Is(refusal, ErrWrongStore) {
 			return refusal
 		} else if s.tenure.Load() != 0 {

@@ -22,12 +22,14 @@ type Store interface {
 type DirectStore interface {
 	// ServeSlots names the process that has begun to serve it.
 	ServeSlots(Server)
-	// ForgetSlots undoes that, and the first InitSlots, for a process that was never admitted.
+	// ForgetSlots undoes the first InitSlots, for a process that was never admitted. The store goes on asking that
+	// server until it is opened again, since it may be an empty volume or a backup, and not the whole service.
 	ForgetSlots(ctx context.Context, initial []byte) error
 }
 
 // A Server tells a [DirectStore] whether it has been restored, which only the acceptors know.
 type Server struct {
+	Service   string                      // of which it is a shard
 	Await     func(context.Context) error // waits until they have admitted the store, and fails once the service has ended
 	AwaitRead func() error                // is the same with a limit of its own, and passes after an orderly end
 	Doubts    func(record []byte) bool    // is [Self.Doubts] from then on

@@ -6,7 +6,7 @@
 
 **Cause.** The slots' records are written before the acceptors answer, and nothing removed them.
 
-**Fix.** A process that wrote them, and was never admitted, removes them as it stops. One that is killed first does not. A SQL store keeps them, since another replica may have been admitted; they do not affect a whole service there.
+**Fix.** A process that wrote them, and was never admitted, removes them as it stops, so the store is whole when it is next opened. One that is killed first does not. A SQL store keeps them, since another replica may have been admitted; they do not affect a whole service there.
 
 **Test.** `TestARefusedSplitLeavesAnEmbeddedStoreWhole` (`verify/e2e/shards`).
 

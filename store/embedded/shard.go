@@ -136,7 +136,6 @@ func (db *DB) ForgetSlots(ctx context.Context, initial []byte) error {
 		return err
 	}
 	db.isShard.Store(false)
-	db.server.Store(nil)
 	return nil
 }
 
@@ -182,10 +181,13 @@ func (db *DB) checkOwned(record []byte) error {
 // owned is committed for a program's own reads. Those take no lock, so a row counts if its slot's record is the same before and after.
 func (db *DB) owned(service, key string) (row state, err error) {
 	service, sharded, err := db.shardOf(service)
+	if s := db.server.Load(); err == nil && s != nil && (sharded || s.Service == shard.Service(service)) {
+		if err = s.AwaitRead(); err == nil && !sharded { // its slots were given their records during the wait
+			service, sharded, err = db.shardOf(service)
+		}
+	}
 	if err == nil && !sharded {
 		return db.committed(service, key)
-	} else if s := db.server.Load(); err == nil && s != nil {
-		err = s.AwaitRead()
 	}
 	for before := []byte(nil); err == nil; {
 		now, failed := db.committed(keptService, recordKeys[db.slotOf(key)])

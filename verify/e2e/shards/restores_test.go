@@ -48,6 +48,22 @@ func TestAShardThatIsRefusedAsRestoredTakesNoUpdateAndGivesNoRow(t *testing.T) {
 	b.wantError(err, keelwright.ErrWrongStore.Error())
 }
 
+func TestAShardThatIsRefusedOnAnEmptyVolumeTakesNoUpdateAndGivesNoRow(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	b.moveOnce()
+	for n, key := range []string{customerAt(1), customerAt(shard.Slots)} {
+		check(b.served[n].Close())
+		empty := newEmbedded(t).(embeddedBranch)
+		b.wantError(b.start(n, empty.open(), keelwright.WithShards(1)).Wait(), keelwright.ErrWrongStore.Error())
+		if _, err := empty.Count(service, key); !errors.Is(err, keelwright.ErrWrongStore) {
+			t.Errorf("at shard %d, a count gave %v", n, err)
+		}
+		if err := empty.Update(b.ctx(), service, func(tx *embedded.Tx) error { return tx.Add(key, 1) }); !errors.Is(err, shard.ErrNotServed) {
+			t.Errorf("at shard %d, an update gave %v", n, err)
+		}
+	}
+}
+
 func TestAReplacedSQLShardTakesNoWriteUntilItIsRepaired(t *testing.T) {
 	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
 		b := newBank(t, onServer(kind)).split(2)
