@@ -6,6 +6,6 @@
 
 **Cause.** MariaDB and MySQL do not count cascades, and PostgreSQL's count left updates out.
 
-**Fix.** Before the switch and the deletion, the store looks for rows outside the slots that refer to them, and stops for any. That costs a join for each foreign key. In MariaDB and MySQL it sees only keys from the same database.
+**Fix.** Before the switch and the deletion, the store looks for rows outside the slots that refer to them, and stops for any. That costs a join for each foreign key.
 
 **Test.** `TestASlotDoesNotMoveFromUnderARowThatRefersToIt` (`verify/e2e/shards`).

@@ -100,23 +100,27 @@ func (s *Store) guardTable(ctx context.Context, table shardedTable) error {
 	return err
 }
 
-// referrersOf returns the foreign keys to a table from its own database. The server neither counts their actions nor runs triggers for them.
+// referrersOf returns the foreign keys to a table from every database of the server. The server neither counts their actions nor runs triggers for them.
 func (s *Store) referrersOf(ctx context.Context, table shardedTable) (all []sqlwork.Referrer, _ error) {
-	rows, err := s.outcomes.QueryContext(ctx, `SELECT table_name, ordinal_position, column_name, referenced_column_name FROM information_schema.key_column_usage
-		WHERE table_schema = DATABASE() AND referenced_table_schema = DATABASE() AND referenced_table_name = ? ORDER BY table_name, constraint_name, ordinal_position`, table.name)
+	rows, err := s.outcomes.QueryContext(ctx, `SELECT table_schema = DATABASE(), table_schema, table_name, ordinal_position, column_name, referenced_column_name
+		FROM information_schema.key_column_usage WHERE referenced_table_schema = DATABASE() AND referenced_table_name = ?
+		ORDER BY table_schema, table_name, constraint_name, ordinal_position`, table.name)
 	if err != nil {
 		return nil, err
 	}
 	defer rows.Close()
 	for rows.Next() {
-		var name, own, other string
+		var isLocal bool
+		var database, name, own, other string
 		var position int
-		if err := rows.Scan(&name, &position, &own, &other); err != nil {
+		if err := rows.Scan(&isLocal, &database, &name, &position, &own, &other); err != nil {
 			return nil, err
 		}
 		if position == 1 {
-			r := sqlwork.Referrer{Name: name, Join: backquote(name) + " AS r ON TRUE", Slot: "NULL"}
-			if i := slices.IndexFunc(s.sharded, func(t shardedTable) bool { return strings.EqualFold(t.name, name) }); i >= 0 {
+			r := sqlwork.Referrer{Name: name, Join: backquote(database) + "." + backquote(name) + " AS r ON TRUE", Slot: "NULL"}
+			if !isLocal {
+				r.Name = database + "." + name
+			} else if i := slices.IndexFunc(s.sharded, func(t shardedTable) bool { return strings.EqualFold(t.name, name) }); i >= 0 {
 				r.Slot = "r." + backquote(s.sharded[i].slot)
 			}
 			all = append(all, r)

@@ -96,6 +96,10 @@ func (s *Store) GuardRows(ctx context.Context) error {
 	return nil
 }
 
+// sharingRows selects the tables under whose names a foreign key can refer to a row of c: itself, its partitions or heirs, and those that it is a partition of.
+const sharingRows = `WITH RECURSIVE below (id) AS (SELECT c.oid UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = id)
+	SELECT id FROM below UNION SELECT relid::oid FROM pg_partition_ancestors(c.oid)`
+
 // Columns go by their names, since shards may have them in different orders.
 const describeTables = `SELECT '', json_build_object('Name', c.relname, 'From', c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
 	'Hash', format($$('x' || encode(sha256(convert_to(%L || ROW(%s)::text, 'UTF8')), 'hex'))::bit(60)::bigint$$, c.relname,
@@ -104,7 +108,7 @@ const describeTables = `SELECT '', json_build_object('Name', c.relname, 'From', 
 		'Join', conrelid::regclass || ' AS r ON ' || (SELECT string_agg(format('r.%I = t.%I', r.attname, t.attname), ' AND ') FROM unnest(conkey, confkey) AS k (own, other)
 			JOIN pg_attribute r ON (r.attrelid, r.attnum) = (conrelid, own) JOIN pg_attribute t ON (t.attrelid, t.attnum) = (confrelid, other)),
 		'Slot', CASE WHEN conrelid IN (SELECT c.oid FROM ` + shardedTables + `) THEN 'keelwright_slot(r.*)' ELSE 'NULL::int' END))
-		FROM pg_constraint WHERE confrelid = c.oid AND conparentid = 0))::text
+		FROM pg_constraint WHERE confrelid IN (` + sharingRows + `) AND conparentid = 0))::text
 	FROM ` + shardedTables
 
 func (t *slotTx) Tables(ctx context.Context) ([]sqlwork.Table, error) {

@@ -80,14 +80,19 @@ func TestAMoveDeletesNothingFromATableThatIsNotSharded(t *testing.T) {
 	check(source.QueryRow(`SELECT customer FROM notes`).Scan(new(string)))
 }
 
-func TestAPartitionedTableIsGuardedAndMoves(t *testing.T) {
+// withPartitions gives two PostgreSQL shards a table of deposits whose one partition is called rest.
+func withPartitions(t *testing.T) *bank {
 	newBranch := onServer(localdb.Postgres)
-	b := newBank(t, func(t *testing.T) branch {
+	return newBank(t, func(t *testing.T) branch {
 		b := newBranch(t).(sqlBranch)
 		must(b.db.Exec(`DROP TABLE deposits CASCADE;` + strings.NewReplacer("CREATE FUNCTION", "CREATE OR REPLACE FUNCTION",
 			"n int NOT NULL);", "n int NOT NULL) PARTITION BY LIST (name); CREATE TABLE rest PARTITION OF deposits DEFAULT;").Replace(postgresSchema)))
 		return b
 	}).split(2)
+}
+
+func TestAPartitionedTableIsGuardedAndMoves(t *testing.T) {
+	b := withPartitions(t)
 	first, deposit := b.branches[0].(sqlBranch), customerAt(shard.Slots)+"/first"
 	b.deposit(b.dial("desk"), deposit)
 	b.moveOnce()
@@ -189,6 +194,34 @@ func TestASlotDoesNotMoveFromUnderARowThatRefersToIt(t *testing.T) {
 		check(b.mover().Repair(b.ctx(), 2))
 		b.audit(parent, child)
 	})
+}
+
+func TestAMoveFindsAForeignKeyToAPartition(t *testing.T) {
+	b := withPartitions(t)
+	first, deposit := b.branches[0].(sqlBranch), customerAt(shard.Slots)+"/noted"
+	must(first.db.Exec(first.insert(deposit) + `; CREATE TABLE notes (name text REFERENCES rest ON DELETE SET NULL); INSERT INTO notes SELECT name FROM deposits`))
+	b.wantError(b.mover().Spread(b.ctx(), 2), `a row of "notes" refers`)
+
+	must(first.db.Exec(`DELETE FROM notes`))
+	b.moveOnce()
+}
+
+func TestAMoveFindsAForeignKeyFromAnotherDatabase(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []localdb.Kind{localdb.MariaDB, localdb.MySQL} {
+		t.Run(string(kind), func(t *testing.T) {
+			b := newBank(t, onServer(kind)).split(2)
+			first := b.branches[0].(sqlBranch)
+			must(first.db.Exec(first.insert(customerAt(shard.Slots) + "/noted")))
+			must(first.db.Exec(`CREATE DATABASE crm`)) // whose table has a sharded one's name and slot, and yet stays
+			must(first.db.Exec(`CREATE TABLE crm.deposits (name VARBINARY(64) PRIMARY KEY, slot INT, FOREIGN KEY (name) REFERENCES shard1.deposits (name) ON DELETE CASCADE)`))
+			must(first.db.Exec(`INSERT INTO crm.deposits SELECT name, slot FROM deposits`))
+			b.wantError(b.mover().Spread(b.ctx(), 2), `a row of "crm.deposits" refers`)
+
+			must(first.db.Exec(`DELETE FROM crm.deposits`))
+			b.moveOnce()
+		})
+	}
 }
 
 func TestLeftoversThatOutlastALeaseAreDeletedInSmallerBatches(t *testing.T) {
