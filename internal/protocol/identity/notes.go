@@ -47,7 +47,7 @@ func DrawnMark(cluster string, services []string, generation uint64, drawn uint3
 }
 
 // GenerationMark tells a store itself that a loss has been accepted. Generations begin afresh in each cluster that it joins,
-// so the mark counts those too.
+// so the mark counts those too. A move begins generation 0, since it accepts whatever the store has lost.
 func (t Tenure) GenerationMark(generation uint64) protocol.Epoch {
 	const perCluster = 1 << 12
 	return NamedMark("the generation", uint32(min(uint64(t.Marks()[0].Number-1)*perCluster+generation, math.MaxInt32)))
