@@ -59,9 +59,10 @@ func TestASeededStoreSplitsButCannotBeALaterShard(t *testing.T) {
 	b.newBranch = func(t *testing.T) branch { return openEmbedded(t, b.seeded(t.TempDir(), deposit)) }
 	b.split(1)
 
-	later := b.newBranch(t)
+	later := b.newBranch(t).(embeddedBranch)
 	b.wantError(keelwright.Serve(b.ctx(), b.cluster.ServiceProfile(shard.Name(service, 1)), later.open()), "an Update before Start")
-	if rows := later.rows(); rows[deposit] != 1 {
+	check(later.Close())
+	if rows := openEmbedded(t, later.dir).rows(); rows[deposit] != 1 {
 		t.Errorf("the refused store shows the rows %v", rows)
 	}
 
