@@ -44,6 +44,8 @@ var slotStatements = sqlwork.SlotStatements{
 	Lock:      `SELECT k, value FROM keelwright_claim FORCE INDEX (PRIMARY) WHERE k IN (%s) ORDER BY k LIMIT 1024 FOR UPDATE`,
 	Add:       `INSERT IGNORE INTO keelwright_claim VALUES %s`,
 	Put:       `INSERT INTO keelwright_claim VALUES %s ON DUPLICATE KEY UPDATE value = VALUES(value), stamp = VALUES(stamp)`,
+	LockRows:  `SELECT '', COUNT(*) FROM %s LIMIT 1 FOR UPDATE`,
+	Latest:    `SELECT STRAIGHT_JOIN %s LOCK IN SHARE MODE`, // since a held part may have lost its lock on the row that it refers to
 }
 
 // InitSlots is for [keelwright.Serve].

@@ -117,7 +117,8 @@ func (s *Store) referrersOf(ctx context.Context, table shardedTable) (all []sqlw
 			return nil, err
 		}
 		if position == 1 {
-			r := sqlwork.Referrer{Name: name, Join: backquote(database) + "." + backquote(name) + " AS r ON TRUE", Slot: "NULL"}
+			r := sqlwork.Referrer{Name: name, Join: backquote(database) + "." + backquote(name) + " AS r ON TRUE", Slot: "NULL",
+				Index: " STRAIGHT_JOIN " + backquote(table.name) + " AS k ON TRUE"}
 			if !isLocal {
 				r.Name = database + "." + name
 			} else if i := slices.IndexFunc(s.sharded, func(t shardedTable) bool { return strings.EqualFold(t.name, name) }); i >= 0 {
@@ -126,6 +127,7 @@ func (s *Store) referrersOf(ctx context.Context, table shardedTable) (all []sqlw
 			all = append(all, r)
 		}
 		all[len(all)-1].Join += " AND r." + backquote(own) + " = t." + backquote(other)
+		all[len(all)-1].Index += " AND k." + backquote(other) + " = t." + backquote(other)
 	}
 	return all, rows.Err()
 }

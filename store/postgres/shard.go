@@ -28,6 +28,8 @@ var slotStatements = sqlwork.SlotStatements{
 	Lock:      `SELECT k, value FROM keelwright_claim WHERE k IN (%s) ORDER BY k FOR NO KEY UPDATE`,
 	Add:       `INSERT INTO keelwright_claim VALUES %s ON CONFLICT DO NOTHING`,
 	Put:       `INSERT INTO keelwright_claim VALUES %s ON CONFLICT (k) DO UPDATE SET value = excluded.value, stamp = excluded.stamp`,
+	LockRows:  `SELECT '', count(*)::text FROM (SELECT FROM %s FOR UPDATE) AS locked`,
+	Latest:    `SELECT %s`, // with an older snapshot, the key's action fails
 }
 
 // drainSlots replaces the rows, so that a statement which saw one open, and is only now about to lock it, finds nothing.

@@ -35,13 +35,15 @@ type Table struct {
 type Referrer struct {
 	Name       string
 	Join, Slot string // are SQL. The slot is NULL if it is not sharded
+	Index      string // joins the table to itself by the columns that are referred to, if the server locks only their index
 }
 
 // checkReferrers declines if deleting the slots' rows would change or delete a row that stays, or be refused for one.
-func (t SlotTx) checkReferrers(ctx context.Context, table Table, slots shard.Range) error {
+// The query is SELECT %s, or [SlotStatements.Latest].
+func (t SlotTx) checkReferrers(ctx context.Context, query string, table Table, slots shard.Range) error {
 	for _, r := range table.Referrers {
-		stays, err := t.Copier.Call(ctx, fmt.Sprintf(`SELECT '', '' FROM %s JOIN %s WHERE %s AND (%s) IS NOT TRUE LIMIT 1`,
-			table.From, r.Join, within(table.Slot, slots), within(r.Slot, slots)))
+		stays, err := t.Copier.Call(ctx, fmt.Sprintf(query, fmt.Sprintf(`'', '' FROM %s JOIN %s WHERE %s AND (%s) IS NOT TRUE LIMIT 1`,
+			table.From, r.Join, within(table.Slot, slots), within(r.Slot, slots))))
 		if err != nil {
 			return err
 		} else if len(stays) > 0 {
@@ -50,6 +52,17 @@ func (t SlotTx) checkReferrers(ctx context.Context, table Table, slots shard.Ran
 		}
 	}
 	return nil
+}
+
+// shutOutReferrers keeps the slots' rows from gaining a reference until the work ends, and declines if they have one.
+// No drain does that, since the row that refers to them is another slot's.
+func (t SlotTx) shutOutReferrers(ctx context.Context, table Table, slots shard.Range) error {
+	for _, r := range table.Referrers {
+		if _, err := t.Copier.Call(ctx, fmt.Sprintf(t.LockRows, table.From+r.Index+" WHERE "+within(table.Slot, slots))); err != nil {
+			return err
+		}
+	}
+	return t.checkReferrers(ctx, t.Latest, table, slots)
 }
 
 func within(slot string, slots shard.Range) string {
@@ -83,7 +96,7 @@ func (t SlotTx) Digest(ctx context.Context, slots shard.Range) (shard.Digest, er
 func (t SlotTx) sumUp(ctx context.Context, tables []Table, slots shard.Range) (d shard.Digest, rows int64, _ error) {
 	d = shard.Digest{Slots: slices.Repeat([]uint64{noRows}, slots.Len()), Tables: map[string]uint64{}}
 	for _, table := range tables {
-		if err := t.checkReferrers(ctx, table, slots); err != nil {
+		if err := t.checkReferrers(ctx, `SELECT %s`, table, slots); err != nil {
 			return d, 0, err
 		}
 		sums, err := t.Copier.Call(ctx, fmt.Sprintf(`SELECT '', CONCAT_WS(' ', %[1]s, COUNT(*), MOD(SUM(%s), %d)) FROM %s WHERE %s GROUP BY %[1]s LIMIT %[6]d`,
@@ -124,6 +137,11 @@ func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64,
 		return nil, err
 	} else if stale == nil {
 		onlyCount(tables)
+	}
+	for _, table := range tables {
+		if err := t.shutOutReferrers(ctx, table, slots); err != nil {
+			return nil, err
+		}
 	}
 	digest, rows, err := t.sumUp(ctx, tables, slots)
 	if err != nil {

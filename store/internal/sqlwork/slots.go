@@ -49,6 +49,9 @@ type SlotStatements struct {
 	Update    string               // begins a statement that locks only the rows whose keys it lists
 	// These are formats for a list: of keys, of (k, value, stamp) to add unless they are there, and of the same to add or replace.
 	Lock, Add, Put string
+
+	LockRows string // takes what follows FROM. It locks those rows of the application's, and returns a name and a number
+	Latest   string // takes what follows SELECT. After LockRows, it sees every reference that a deletion would act on
 }
 
 // A Querier is a [sql.DB] or a [sql.Conn].

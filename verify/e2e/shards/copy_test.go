@@ -7,7 +7,9 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -193,6 +195,40 @@ func TestASlotDoesNotMoveFromUnderARowThatRefersToIt(t *testing.T) {
 		b.wantError(b.mover().Spread(b.ctx(), 2), `a row of "deposits" refers`)
 		check(b.mover().Repair(b.ctx(), 2))
 		b.audit(parent, child)
+	})
+}
+
+func TestAMoveKeepsAReferenceThatCommitsWhileItWaits(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		countWaits := `SHOW GLOBAL STATUS LIKE 'Innodb_row_lock_current_waits'`
+		if kind == localdb.Postgres {
+			countWaits = `SELECT '', count(*) FROM pg_locks WHERE NOT granted`
+		}
+		for _, branch := range b.branches { // InnoDB locks only the index that a key refers to
+			must(branch.(sqlBranch).db.Exec(`ALTER TABLE deposits ADD UNIQUE (n)`))
+		}
+		first := b.branches[0].(sqlBranch)
+		must(first.db.Exec(`CREATE TABLE notes (id INT PRIMARY KEY, n INT, FOREIGN KEY (n) REFERENCES deposits (n) ON DELETE SET NULL)`))
+		must(first.db.Exec(first.insert(customerAt(shard.Slots-1) + "/noted")))
+		b.moveOnce() // which adds the guards
+		check(b.mover().Repair(b.ctx(), 2))
+
+		noting := must(first.db.Begin())
+		defer noting.Rollback()
+		must(noting.Exec(`INSERT INTO notes VALUES (1, 1)`))
+		var retries atomic.Bool // the move may wait in the database, or try again
+		spread, m := make(chan error, 1), b.mover()
+		m.Report = func(format string, _ ...any) { retries.CompareAndSwap(false, strings.HasPrefix(format, "waiting")) }
+		go func() { spread <- m.Spread(b.ctx(), 2) }()
+		for waits := 0; waits == 0 && !retries.Load() && len(spread) == 0; time.Sleep(time.Millisecond) {
+			check(first.db.QueryRow(countWaits).Scan(new(string), &waits))
+		}
+		check(noting.Commit())
+		b.wantError(<-spread, `a row of "notes" refers`)
+		if err := first.db.QueryRow(`SELECT n FROM notes`).Scan(new(int)); err != nil {
+			t.Errorf("the note has lost its reference: %v", err)
+		}
 	})
 }
 
