@@ -61,8 +61,14 @@ type bank struct {
 	stores    []keelwright.Store
 }
 
+// turns bounds the banks that run at once. Each has a cluster with real deadlines in this process, and
+// scripts/test allows a package about four cores, however many the machine has.
+var turns = make(chan struct{}, 6)
+
 func newBank(t *testing.T, newBranch func(*testing.T) branch) *bank {
 	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
 	return &bank{T: t, cluster: keelwrighttest.New(t), newBranch: newBranch}
 }
 
