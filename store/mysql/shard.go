@@ -123,7 +123,8 @@ type slotTx struct {
 	work *work
 }
 
-const drainPoll, drainPolls = 5 * time.Millisecond, 50
+// drainWait is a small part of a lease, so that the mover hears of a held part before its work expires.
+const drainPoll, drainWait = 5 * time.Millisecond, 250 * time.Millisecond
 
 // Drain cannot rely on locks alone, since a held part may lose those of rows that it has only read. But closing the slots
 // has waited for all work that was not yet being prepared, and the rest has a fence row that is not committed.
@@ -135,8 +136,8 @@ func (t *slotTx) Drain(ctx context.Context, _ shard.Range) error {
 	defer conn.Close()
 	end := bytes.Repeat([]byte{0xff}, len(keelwright.ID{})+1)
 	earlier, err := uncommitted(ctx, conn, nil, end)
-	for polls := 0; len(earlier) > 0 && err == nil; polls++ {
-		if polls == drainPolls || sqlstore.Sleep(ctx, drainPoll) != nil {
+	for began := time.Now(); len(earlier) > 0 && err == nil; {
+		if time.Since(began) >= drainWait || sqlstore.Sleep(ctx, drainPoll) != nil {
 			return keelwright.ErrConflict
 		}
 		for len(earlier) > 0 && err == nil { // one by one, since a busy store's fence has many thousands of rows
