@@ -17,6 +17,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/dev/notrun"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -98,6 +99,30 @@ func TestGORMCannotTellTheDifference(t *testing.T) {
 						t.Fatalf("after Run = %v, the database has\n%s", err, got)
 					}
 				}
+			}
+		})
+	}
+}
+
+func TestGORMReadsATimestampInTheSameZone(t *testing.T) {
+	t.Parallel()
+	for name, zone := range map[string]string{"control": "UTC", "Shanghai": "Asia/Shanghai"} {
+		t.Run(name, func(t *testing.T) {
+			if name != "control" {
+				knownbug.Fails(t, "user-1007")
+			}
+			cluster, server := keelwrighttest.New(t), get(localdb.New(localdb.Postgres))
+			defer server.Close()
+			dsn := server.DSN("") + "&TimeZone=" + zone
+			pool, _, err := postgres.OpenDB(t.Context(), dsn, keelwright.WithProfile(get(os.ReadFile(cluster.ServiceProfile("vessel")))))
+			do(err)
+			var noon [2]time.Time
+			for i, config := range []gormpostgres.Config{{DSN: dsn}, {Conn: pool}} {
+				db := get(gorm.Open(gormpostgres.New(config)))
+				do(errors.Join(db.WithContext(keelwright.Outside(t.Context())).Raw(`SELECT timestamp '2020-01-01 12:00'`).Row().Scan(&noon[i]), get(db.DB()).Close()))
+			}
+			if !noon[0].Equal(noon[1]) {
+				t.Errorf("by itself GORM reads %v, and through Keelwright %v", noon[0], noon[1])
 			}
 		})
 	}

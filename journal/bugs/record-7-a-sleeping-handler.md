@@ -1,5 +1,7 @@
 # record-7. A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s
 
+**Open.** It is fixed except for a handler that first sleeps in its last tenth of a second. No test shows that, since the stall could not be brought about at will.
+
 **How it showed.** The handler was evicted 3.1 s after it began, and the server's `KILL` then stalled for 2 s.
 
 **Cause.** The server stalls when it kills a sleeping session just as another enters or leaves `SLEEP()`. The store's own kills take turns, but other programs' sleeps do not.

@@ -1,5 +1,7 @@
 # sql-403. A MariaDB standby with a replication filter could be promoted without its commits
 
+**Open.** A filter that is still there is refused. `TestNoStandbyIsServedWithoutTheCommitsThatARemovedFilterLeftOut` shows the rest, and is marked as a known bug.
+
 **How it showed.** It was found by reading. The test then showed a commit missing from the promoted standby.
 
 **Cause.** The standby acknowledges what it receives, and filters it afterwards. The primary cannot see that.

@@ -1,6 +1,6 @@
 # sql-5. Joined calls lost their locks before the outcome
 
-**Closed, with a stated limit.** What is left is the server's own behaviour under any XA client, as `TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem` shows. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
+**Open.** After a restart, another program can take a row that a held part only locked, for which `TestOtherProgramsWaitForALockedRowAfterARestart` is marked as a known bug. That is the server's own behaviour under any XA client, as `TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem` shows. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
 
 **How it showed.** A handler that was right in a database of its own sold one slot twice. It used `pg_advisory_lock`, `GET_LOCK` or `LOCK IN SHARE MODE`, or its role asked for SERIALIZABLE. MariaDB also lost a `FOR UPDATE` in a restart.
 

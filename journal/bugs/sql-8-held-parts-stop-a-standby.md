@@ -1,6 +1,6 @@
 # sql-8. Two held parts stop a MariaDB standby, which goes on acknowledging
 
-**Fixed in part, and the rest is a limit,** since plain XA stops the standby in the same way. The test has not stopped a MySQL 8.4 standby.
+**Open.** One of its two ways is fixed. `TestNeighboursInAUniqueIndexDoNotStopAStandby` shows the other, and is marked as a known bug. Plain XA stops the standby in the same way. The test has not stopped a MySQL 8.4 standby.
 
 **How it showed.** The standby applied neither of two commits, and could not be promoted. They remain in its relay log.
 
