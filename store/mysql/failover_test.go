@@ -49,6 +49,31 @@ func TestNothingIsReportedWhileReplicationIsAsynchronous(t *testing.T) {
 	db.WantTotal(2)
 }
 
+// The primary waits for its standby again only once that has caught up, so work that is bound to fail must not keep it behind.
+func TestFailingWorkDoesNotFillTheLogOfAStandbyThatIsBehind(t *testing.T) {
+	t.Parallel()
+	pair, ctx := dialect.Pair(t), t.Context()
+	db := pair.Database(t)
+	store := open(t, db.DSN, count)
+	db.Do(say(`SET GLOBAL rpl_semi_sync_master_timeout = 50`))
+	sqltest.Check(t, pair.Cut())
+	sqltest.Eventually(t, "the store finds the standby away", func() bool { _, err := store.Held(ctx); return err != nil })
+	writes := func() int64 { return db.Status("Com_xa_prepare") + db.Number(`SELECT count FROM keelwright_flush`) }
+	before, began := writes(), time.Now()
+	for n := range uint32(50) {
+		req := sqltest.Request(n, fmt.Sprint(n))
+		if store.Prepare(ctx, req) == nil || store.Abort(ctx, req.Part) == nil {
+			t.Fatal("the store answered without its standby")
+		}
+	}
+	if made, took := writes()-before, time.Since(began); made > int64(took/time.Second)+1 {
+		t.Errorf("fifty refusals made %d writes in %v", made, took)
+	}
+	db.Do(say(`SET GLOBAL rpl_semi_sync_master_timeout = 60000`))
+	sqltest.Check(t, pair.Heal())
+	sqltest.Eventually(t, "it votes again", func() bool { return store.Prepare(ctx, sqltest.Request(99, "k")) == nil })
+}
+
 func TestAnAsynchronousStandbyIsWarnedOf(t *testing.T) {
 	db := dialect.Pair(t).Database(t)
 	db.WantWarning(func() { db.Do(say(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`)) })

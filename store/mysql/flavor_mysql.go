@@ -67,7 +67,10 @@ var mySQL = &flavor{
 	// A session's next migration is counted, so its id will do for a survey; see processStage.
 	queryID: "id",
 	// Statements have no ids, so each look stands alone. Their clock counts the turns of a second, and so may be up to one ahead.
-	lastStatement: fmt.Sprint(`UUID_SHORT(), (time - 1) * 1000 + `, (sqlstore.StallLimit - sqlstore.IdleLimit).Milliseconds()),
+	// It also starts again at each statement of a procedure, so the CALL's own age, in picoseconds, counts too.
+	lastStatement: fmt.Sprintf(`UUID_SHORT(), GREATEST((time - 1) * 1000 + %d, (SELECT COALESCE(MAX(timer_wait), 0) / 1e9
+		FROM performance_schema.events_statements_current WHERE thread_id = PS_THREAD_ID(id) AND end_event_id IS NULL))`,
+		(sqlstore.StallLimit - sqlstore.IdleLimit).Milliseconds()),
 	routines: `SELECT 'routine', routine_schema, routine_name, COALESCE(routine_definition, '') FROM information_schema.routines
 		WHERE routine_schema <> 'sys'`,
 	require: requireOfMySQL,

@@ -208,6 +208,45 @@ func TestHeldPartsCannotStarveTheCommit(t *testing.T) {
 	sqltest.Check(t, store.Prepare(ctx, next))
 }
 
+// The owner is never told the outcome, as when it has been cut off from the acceptors for longer than their retention.
+func TestAPartThatAnotherReplicaFinishedGivesBackItsConnection(t *testing.T) {
+	db, ctx := dialect.Database(t), t.Context()
+	var session int
+	owner := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		return errors.Join(tx.QueryRowContext(ctx, `SELECT CONNECTION_ID()`).Scan(&session), count(ctx, tx, req))
+	}, mysql.WithConnections(1))
+	other, first, next := db.Store(), sqltest.Request(1, "a"), sqltest.Request(2, "b")
+	sqltest.Check(t, owner.Prepare(ctx, first))
+	if !sqltest.Holds(t, owner, first.Part) || owner.Prepare(ctx, next) == nil {
+		t.Fatal("a part that is still held has lost its connection")
+	}
+	db.Do(fmt.Sprint(`KILL `, session)) // as the limit on idleness would
+	sqltest.Eventually(t, "the other replica commits", func() bool { return other.Commit(ctx, first.Part) == nil })
+	if sqltest.Holds(t, owner, first.Part) {
+		t.Fatal("the part is still listed")
+	}
+	sqltest.Check(t, errors.Join(owner.Prepare(ctx, next), owner.Abort(ctx, next.Part)))
+}
+
+// MySQL's process list starts its clock again at each statement of a procedure.
+func TestAnAbortedPartDoesNotKeepItsLocksWhileItsProcedureRuns(t *testing.T) {
+	db := dialect.Apart(t).Database(t)
+	db.Do(`INSERT INTO counts VALUES ('k', 0)`,
+		`CREATE PROCEDURE dawdle() BEGIN DECLARE i INT DEFAULT 0; WHILE i < 300 DO SET i = i + 1 + (SELECT GET_LOCK('taken', 1)); END WHILE; END`)
+	taker, err := db.Conn(t.Context())
+	sqltest.Check(t, err)
+	defer taker.Close()
+	sqltest.Check(t, runLines(t.Context(), taker, sqltest.Request(0, `DO GET_LOCK('taken', 0)`)))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if open(t, db.DSN, runLines).Prepare(ctx, sqltest.Request(1, "UPDATE counts SET n = 1\nCALL dawdle()")) == nil {
+		t.Fatal("it voted prepared")
+	}
+	if sqltest.Took(5*time.Second, func() bool { _, err = db.Exec(`SELECT n FROM counts FOR UPDATE NOWAIT`); return err == nil }); err != nil {
+		t.Errorf("five seconds after the vote, the row is still locked: %v", err)
+	}
+}
+
 func TestAStoreOfAnotherFormatGainsNoTable(t *testing.T) {
 	db := dialect.Database(t)
 	sqltest.Check(t, db.Store().Close())
