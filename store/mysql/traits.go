@@ -40,7 +40,7 @@ const (
 // signs has the words that give each trait. Words that are joined by + must all be there.
 var signs = map[traits]string{
 	swallows:                   "handler+sqlexception handler+1205 handler+hy000 exception do delete+ignore skip+locked",
-	sharesLocks | asksToShare:  "share+mode",
+	sharesLocks:                "share+mode",
 	locksRows:                  "for+update",
 	namesLocks:                 "get_lock",
 	loadsInBulk:                "unique_checks",
@@ -56,6 +56,9 @@ var assigns = regexp.MustCompile(`(?is)@\s*[\pL\pN_$.]*\s*[-:=/#?'"\x60]|\b(into
 
 // forShare matches MySQL's FOR SHARE, also with a comment between its words. Both are too common to be a sign.
 var forShare = regexp.MustCompile(`(?i)for\s*(share|[-/#*])`)
+
+// shareMode does the same for LOCK IN SHARE MODE, since a handler that is refused for two columns' names has no way round.
+var shareMode = regexp.MustCompile(`(?i)share\s*(mode|[-/#*])`)
 
 // accountSetting leaves out an UPDATE of a column named password.
 var accountSetting = regexp.MustCompile(`(?i)set\s+(default\s+role|password\s+for)|(^|[;'"]|\*/|(--|#).*|\b(begin|then|else))\s*set\s+password\b`)
@@ -130,7 +133,7 @@ func ownTraits(sql string, w words) (found traits) {
 			}
 		}
 	}
-	if w["share"] && forShare.MatchString(sql) {
+	if w["share"] && (forShare.MatchString(sql) || w["lock"] && w["mode"] && shareMode.MatchString(sql)) {
 		found |= sharesLocks | asksToShare
 	}
 	if (w["password"] || w["role"]) && accountSetting.MatchString(sql) {

@@ -13,6 +13,7 @@ func TestATraitIsFoundHoweverItsWordsAreSpelled(t *testing.T) {
 		"SELECT n FROM t LOCK/**/IN\vSHARE -- \nMODE":      sharesLocks | asksToShare,
 		"SELECT/*!50000Get_Lock*/('a', 0)":                 namesLocks,
 		"SELECT\xa0`GET_LOCK`('a', 0)":                     namesLocks,
+		"INSERT INTO legs (mode, share) VALUES (1, 2)":     writes | sharesLocks,
 		"SELECT 'LOCK IN SHARE MODE', 'clerk@example.com'": 0,
 		`SELECT 'a\' FROM t LOCK IN SHARE MODE -- '`:       sharesLocks | asksToShare, // with NO_BACKSLASH_ESCAPES
 		"DELETE QUICK IGNORE FROM t":                       swallows | writes,
