@@ -228,11 +228,11 @@ func portSpan() int {
 }
 
 // claim keeps other clusters, in any process, from choosing a port that is free only because its
-// acceptor has yet to start. The port itself must stay unbound, so it holds a twin for a minute.
+// acceptor is not running. The port itself must stay unbound, so it holds a twin for longer than a test takes.
 func claim(twinPort int) error {
 	twin, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", twinPort))
 	if err == nil {
-		time.AfterFunc(time.Minute, func() { twin.Close() })
+		time.AfterFunc(10*time.Minute, func() { twin.Close() })
 	}
 	return err
 }
