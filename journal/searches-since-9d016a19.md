@@ -1,0 +1,50 @@
+# The searches since 9d016a19, and what their fixes cost
+
+Each search used the unchanged programs as separate processes, and was made by somebody who had not written the code. [Each find has its file](bugs/README.md).
+The classes are model-labelled: A is lost data or a wrong answer, B a crash, hang or security hole, and C any other broken promise.
+
+## Finds
+
+| search | ids | A | B | C | caused by a fix |
+| --- | --- | --: | --: | --: | --: |
+| the core at `9d016a19`, with a record of 187,233 calls | record-2001 to 2007 | 2 | 2 | 3 | |
+| the clients and connectors at `9d016a19` | lang-2001 to 2008 | 6 | 1 | 1 | |
+| the operator's tools at `9d016a19` | ops-2001 to 2010 | 6 | 2 | 2 | |
+| the fixes of shards | shard-2101 to 2106 | 2 | 4 | 0 | 3 |
+| the fixes of restored stores | core-2101 to 2103 | 2 | 1 | 0 | 1 |
+| the fixes of databases and events | sql-2101 to 2106 | 2 | 3 | 1 | 5 |
+| the fixes of joined work and keys | lang-2101 to 2108 | 5 | 2 | 1 | 3 |
+| the fixes of credentials and commands | guard-2101 to 2107 | 0 | 3 | 4 | 5 |
+| the second fixes of shards and stores | core-2201 to 2204 | 4 | 0 | 0 | 1 |
+@LAST@
+
+Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
+
+@CHECK@
+
+## Checks that changed
+
+Somebody else read each change to an existing test, apart from the last few, which are named below. Most were as strict, and the simulator's and two planted bugs were tightened again after that reading. These remain looser than at `9d016a19`:
+
+- The tests' MariaDB has the end of its redo log put back before a restart, so they no longer meet sql-1001. One marked test still does.
+- The limits on a joined vote's round trips and reads of the catalog allow for limit-5's fix, and the test of built SQL accepts its refusal.
+- The audit's repair of a restored SQL shard gives `--discard`, after it has seen the refusal.
+- The lab's bookings that share a key differ, so it answers `ErrKeyReused` by fetching the first result. It would not notice a false one.
+
+## Speed
+
+`9d016a19` and `32179a67` ran in turn on one 32-core virtual machine, for 15 s each, after one pair of runs to warm up. `harborline` ran at 30,000 bookings a second, and `databases`, which has reservations in PostgreSQL, at 10,000.
+Every run is shown, in order. No booking failed, and no promise was broken.
+
+| commit | `harborline` p99, ms | its CPU, µs a booking | `databases` p99, ms | its CPU, µs a booking | wait for the host, s |
+| --- | --: | --: | --: | --: | --: |
+| `9d016a19` | 20.7 | 810 | 30.3 | 2,308 | 15 |
+| `32179a67` | 23.4 | 798 | 36.7 | 2,259 | 29 |
+| `9d016a19` | 23.3 | 791 | 37.6 | 2,219 | 36 |
+| `32179a67` | 29.4 | 763 | 53.9 | 2,136 | 73 |
+| `9d016a19` | 24.7 | 781 | 42.0 | 2,150 | 51 |
+| `32179a67` | 26.7 | 793 | 30.7 | 2,335 | 19 |
+
+CPU has not moved. The host was busy, and the waits mostly follow it, but `harborline`'s p99 was higher in each pair. In an earlier set on a quiet host, at `6b61b58a`, which has most of the protocol's changes, it was 18.7, 19.6 and 18.1 ms against 19.1, 17.8 and 17.9.
+
+In single runs, a reservation's claim took about 30% more of the server's CPU, and a `Custom` 20%. The shards' triggers and digests, the libraries' guards and the changes for MariaDB and MySQL have not been timed.
