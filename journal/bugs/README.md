@@ -119,10 +119,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-2](sql-2-a-take-from-a-claimed-row.md) | A committed `Take` vanished with a row that another part had claimed | fixed |
 | [sql-3](sql-3-a-handler-takes-another-role.md) | The service could not finish a part whose handler had taken another role | fixed |
 | [sql-4](sql-4-slow-outcomes-stopped-the-store.md) | A burst of slow outcomes stopped the reservation store for good | fixed |
-| [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | a limit |
+| [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | open |
 | [sql-6](sql-6-mariadb-votes-on-an-unfit-server.md) | MariaDB voted on a server that could lose the vote | fixed |
 | [sql-7](sql-7-a-late-answer-from-the-old-primary.md) | A late answer from a dead MariaDB primary counted as a vote | fixed |
-| [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | a limit |
+| [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | open |
 | [sql-9](sql-9-postgresql-18.md) | The reservation store did nothing on PostgreSQL 18 | fixed |
 | [sql-10](sql-10-a-session-setting-slips-in.md) | A session setting slipped into a joined call, and was then undone | fixed |
 | [sql-11](sql-11-a-silent-primary.md) | After a failover from a silent primary, parts stayed held | fixed |
@@ -280,7 +280,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-400](sql-400-hidden-triggers.md) | In MariaDB, a hidden trigger's write survived an abort | fixed |
 | [sql-401](sql-401-the-catalog-obeyed-a-limit.md) | In MariaDB, the store read only part of the catalog | fixed |
 | [sql-402](sql-402-mysql-was-accepted.md) | MySQL was accepted, and was not safe | fixed |
-| [sql-403](sql-403-a-standby-with-a-filter.md) | A MariaDB standby with a replication filter could be promoted without its commits | fixed |
+| [sql-403](sql-403-a-standby-with-a-filter.md) | A MariaDB standby with a replication filter could be promoted without its commits | open |
 | [sql-404](sql-404-safe-updates-stopped-the-service.md) | With sql_safe_updates, a MariaDB service never served | fixed |
 | [sql-405](sql-405-snapshot-isolation-failed-work.md) | With innodb_snapshot_isolation, joined work failed with error 1020 | fixed |
 | [sql-406](sql-406-repeats-of-one-key-were-slow.md) | Many repeats of one committed key were answered one at a time | fixed |
@@ -465,7 +465,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-4](record-4-a-slow-service-was-refused.md) | A slow but healthy service had nearly everything refused | fixed |
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
 | [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was late beside a very long snapshot | open |
-| [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | fixed |
+| [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | open |
 | [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | the price of an odd group |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
 | [record-25](record-25-a-hung-disk-beside-a-low-one.md) | While one acceptor's disk hung, another's that was nearly full went on filling | fixed |
@@ -673,7 +673,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-2106](shard-2106-the-guard-lacks-a-schema.md) | The guard fails every write if `keelwright_slot` uses another schema | fixed |
 | [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | open |
 | [sql-1017](sql-1017-sold-out-of-what-a-custom-held.md) | `Take` said "sold out" of stock that a `Custom` only held | fixed |
-| [user-1007](user-1007-gorm-upsert-ids.md) | With the guide's GORM line for MariaDB, an upsert returned other rows' ids | fixed |
+| [user-1007](user-1007-gorm-upsert-ids.md) | With the guide's GORM line for MariaDB, an upsert returned other rows' ids | open |
 | [core-1004](core-1004-a-crash-loop-stops-a-group.md) | One acceptor in a crash loop can stop a group of six | open |
 | [guard-2101](guard-2101-a-cancellation-revoked-an-active-group.md) | `add --cancel` revoked a group that became active while it ran | fixed |
 | [guard-2102](guard-2102-an-interrupted-cancellation.md) | An interrupted `add --cancel` could not be finished | fixed |
@@ -727,3 +727,21 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [stress-1001](stress-1001-an-overload-of-keyed-calls.md) | With many clients, an overload of keyed calls stops nearly all commits | open |
 | [user-1005](user-1005-a-path-was-escaped-afresh.md) | A Go service refused a joined path with a bar or a caret | fixed |
 | [user-1008](user-1008-close-discarded-a-handlers-work.md) | TypeScript's `close` discarded a handler's work before its vote | fixed |
+| [case-1003](case-1003-the-guides-backup-cannot-be-restored.md) | The guide's backup of MariaDB and MySQL could not be restored | fixed |
+| [case-1010](case-1010-a-crash-spoils-the-binary-log.md) | After a crash of MariaDB, the guide's backup could not be replayed | fixed |
+| [core-2201](core-2201-a-refused-shard-answered-as-the-whole.md) | A shard that was refused on an empty volume answered as the whole service | fixed |
+| [core-2202](core-2202-a-reference-made-during-a-move.md) | A move changed a row whose reference was written while the slot moved | fixed |
+| [core-2203](core-2203-a-move-missed-some-foreign-keys.md) | A move changed a row through a foreign key that it did not look for | fixed |
+| [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
+| [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | open |
+| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | open |
+| [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | open |
+| [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | open |
+| [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | open |
+| [record-2001](record-2001-a-replica-loses-its-connections.md) | A MariaDB or MySQL replica that was cut off past the retention lost its connections for good | fixed |
+| [record-2007](record-2007-failing-work-keeps-a-standby-behind.md) | Failing work kept a MySQL standby behind, so the service stayed down | fixed |
+| [shard-2301](shard-2301-a-slow-drain-outlasted-its-lease.md) | On a slow MariaDB or MySQL server, a drain outlasted its lease | fixed |
+| [shard-2302](shard-2302-the-agents-store-claimed-slots.md) | The agent's store claimed to have slots whatever its records were | fixed |
+| [sql-1018](sql-1018-a-procedure-keeps-an-aborted-parts-locks.md) | In MySQL, an aborted part kept its locks for as long as its procedure ran | fixed |
+| [sql-2106](sql-2106-columns-taken-for-a-shared-lock.md) | A handler that named the columns `mode` and `share` was refused as taking a shared lock | fixed |
+| [user-1006](user-1006-the-guides-backup-cannot-be-restored.md) | The guide's backup of MariaDB did not restore to its pause | fixed |
