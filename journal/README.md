@@ -212,3 +212,4 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [newcomer-trial](newcomer-trial.md): What confused a first reader with only a clone, and what was fixed.
 - [review-of-changed-checks](review-of-changed-checks.md): Each change to a check, reviewed by somebody who did not write it.
 - [suspicions](suspicions.md): What was suspected by reading at `df0bf7a`, and how each was settled.
+- [searches-since-9d016a19](searches-since-9d016a19.md): Each search's finds by class, how many came from fixes, and what the fixes cost.
