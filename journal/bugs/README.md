@@ -745,3 +745,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-1018](sql-1018-a-procedure-keeps-an-aborted-parts-locks.md) | In MySQL, an aborted part kept its locks for as long as its procedure ran | fixed |
 | [sql-2106](sql-2106-columns-taken-for-a-shared-lock.md) | A handler that named the columns `mode` and `share` was refused as taking a shared lock | fixed |
 | [user-1006](user-1006-the-guides-backup-cannot-be-restored.md) | The guide's backup of MariaDB did not restore to its pause | fixed |
+| [sql-2205](sql-2205-a-held-part-blocks-a-restore.md) | A dump cannot be loaded into a server that still holds a part | open |
+| [sql-2206](sql-2206-a-vertical-tab-hid-a-shared-lock.md) | A vertical tab hid `LOCK IN SHARE MODE` | fixed |

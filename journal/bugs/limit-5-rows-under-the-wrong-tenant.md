@@ -13,4 +13,4 @@ To compare the code's version within the vote would save a round trip, but would
 
 **Test.** `TestNoRowIsCommittedUnderTheWrongTenant` (`store/postgres`).
 
-**Cost.** One more round trip before such a vote, with five scans of the catalog, which parts that overlap share. Two limits in `TestAPartOfTwoStatementsCostsNoMoreThanItDid` rose by that much. A database that has both a trigger with `EXECUTE` and a helper that builds settings' names must spell those names out. A setting for the session that such code makes was obeyed before, and is now refused too, since nothing tells it from a local one. So `TestAJoinedCallRunsBuiltSQL` accepts that refusal, and requires separately that three audited inserts commit and are logged.
+**Cost.** One more round trip before such a vote, with nine scans of the catalog, which parts that overlap share. Two limits in `TestAPartOfTwoStatementsCostsNoMoreThanItDid` rose by that much. A database that has both a trigger with `EXECUTE` and a helper that builds settings' names must spell those names out. A setting for the session that such code makes was obeyed before, and is now refused too, since nothing tells it from a local one. So `TestAJoinedCallRunsBuiltSQL` accepts that refusal, and requires separately that three audited inserts commit and are logged.

@@ -6,7 +6,7 @@
 Only that answer turns `RETURNING` on. Without it GORM counts up from the last insert's id, which is wrong for a row that exists.
 
 **Fix.** That one query is allowed with any context, as `Ping` is, and the guide no longer has the flag. It costs nothing, but a program must remove the flag itself.
-The search's script has not been rerun.
+A copy of the search's script, without the flag and with MariaDB's risk accepted, no longer shows it.
 
 **What is left.** When GORM opens PostgreSQL itself, it reads a `timestamp` without a zone in the connection string's `TimeZone`. With any pool that it is given, Keelwright's included, it reads that as UTC.
 `TestGORMReadsATimestampInTheSameZone` shows it, and is marked as a known bug.

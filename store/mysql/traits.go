@@ -54,11 +54,14 @@ var signs = map[traits]string{
 // assigns matches wherever a user variable may get a value, even behind a comment.
 var assigns = regexp.MustCompile(`(?is)@\s*[\pL\pN_$.]*\s*[-:=/#?'"\x60]|\b(into\b[^;(]*|call\b[^;]*)@`)
 
+// blanks is all that a server takes for space between words, in any character set.
+const blanks = `[\s\v\x{a0}\x{fffd}]*`
+
 // forShare matches MySQL's FOR SHARE, also with a comment between its words. Both are too common to be a sign.
-var forShare = regexp.MustCompile(`(?i)for\s*(share|[-/#*])`)
+var forShare = regexp.MustCompile(`(?i)for` + blanks + `(share|[-/#*])`)
 
 // shareMode does the same for LOCK IN SHARE MODE, since a handler that is refused for two columns' names has no way round.
-var shareMode = regexp.MustCompile(`(?i)share\s*(mode|[-/#*])`)
+var shareMode = regexp.MustCompile(`(?i)share` + blanks + `(mode|[-/#*])`)
 
 // accountSetting leaves out an UPDATE of a column named password.
 var accountSetting = regexp.MustCompile(`(?i)set\s+(default\s+role|password\s+for)|(^|[;'"]|\*/|(--|#).*|\b(begin|then|else))\s*set\s+password\b`)

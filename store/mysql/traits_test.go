@@ -11,6 +11,7 @@ func TestATraitIsFoundHoweverItsWordsAreSpelled(t *testing.T) {
 	for sql, want := range map[string]traits{
 		"SELECT n FROM shares WHERE modes = 1":             0,
 		"SELECT n FROM t LOCK/**/IN\vSHARE -- \nMODE":      sharesLocks | asksToShare,
+		"SELECT 'a\\b' FROM t LOCK IN SHARE\vMODE":         sharesLocks | asksToShare,
 		"SELECT/*!50000Get_Lock*/('a', 0)":                 namesLocks,
 		"SELECT\xa0`GET_LOCK`('a', 0)":                     namesLocks,
 		"INSERT INTO legs (mode, share) VALUES (1, 2)":     writes | sharesLocks,
