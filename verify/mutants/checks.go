@@ -40,7 +40,7 @@ var checks = []check{
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"model of shards", []string{shard}, false, goTest("verify/model/shards", "TestTheRulesKeepThePromises")},
-	{"moves of slots", []string{sdk, store}, false, goTest("verify/e2e/shards", "TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
+	{"moves of slots", []string{sdk, store, shard}, false, goTest("verify/e2e/shards", "TestARepairKeepsTheRowsOfADisk.*|TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
 	{"awaiting shards", []string{sdk, api}, false, goTest("verify/e2e/shards", "TestAwaitingAServiceFails.*|TestAShardRefusesAnID.*")},
 	{"tags of parts", []string{sdk}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},
