@@ -16,15 +16,15 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 | the fixes of joined work and keys | lang-2101 to 2108 | 5 | 2 | 1 | 3 |
 | the fixes of credentials and commands | guard-2101 to 2107 | 0 | 3 | 4 | 5 |
 | the second fixes of shards and stores | core-2201 to 2204 | 4 | 0 | 0 | 1 |
-@LAST@
+| the second fixes of databases | sql-2201 to 2206 | 4 | 2 | 0 | 5 |
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
-@CHECK@
+1,500 fresh seeds of the simulator, from 7300000, passed after the changes to the protocol.
 
 ## Checks that changed
 
-Somebody else read each change to an existing test, apart from the last few, which are named below. Most were as strict, and the simulator's and two planted bugs were tightened again after that reading. These remain looser than at `9d016a19`:
+Somebody else read each change to an existing test, apart from the last few: one case of `TestJoinedStatements` that now expects an abort, and how many tests run at once. Most were as strict, and the simulator's and two planted bugs were tightened again after that reading. These remain looser than at `9d016a19`:
 
 - The tests' MariaDB has the end of its redo log put back before a restart, so they no longer meet sql-1001. One marked test still does.
 - The limits on a joined vote's round trips and reads of the catalog allow for limit-5's fix, and the test of built SQL accepts its refusal.
