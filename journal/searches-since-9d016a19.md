@@ -20,6 +20,22 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
+Leads that nobody has followed:
+
+- `keelwright.moving` may let an application's trigger pass a shard's guard, and two MySQL users that start together may drop each other's triggers.
+- A proxy may hide a restart of a service that keeps its own records from its agent.
+- Services and clients may keep a revoked acceptor's layout, as the commands do (guard-2106).
+- A SQLAlchemy listener with `named=True` may choose a tenant unseen.
+- MySQL twice held locks for 33 s at `9d016a19`, and once for 9.5 s since, each time short of CPU.
+- On a starved machine, `verify/e2e/shards` once found a service not connected, and once no majority. Neither was traced.
+
+## The promises, checked again
+
+Somebody who wrote none of the fixes checked 59,158 calls on all five stores under faults, and ran 25 of the audit's scenarios in 33 runs, at `32179a67` and `a7274e05`. No data was lost, and no answer was wrong.
+Eight runs broke a rule about time, on busy cores. Two are record-2201. The seeds of the other six passed with less load, and only one was traced, to a standby that missed the audit's time limit.
+They were `steps-lost-after-word` (4158666477, twice), `sql-shards-restored` (147536242), `restored-store-6` (3063199192), `reserve-chaos` (546337115) and `mariadb-failover` (3448676783).
+That check did not reach joined calls, the libraries, the outbox, upgrades, bad disks or PostgreSQL's failover. Nobody has attacked the fixes of sql-2201 to 2206, guard-2107 or shard-2301, and several just before those were only read.
+
 1,500 fresh seeds of the simulator, from 7300000, passed after the changes to the protocol.
 
 ## Checks that changed

@@ -747,3 +747,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [user-1006](user-1006-the-guides-backup-cannot-be-restored.md) | The guide's backup of MariaDB did not restore to its pause | fixed |
 | [sql-2205](sql-2205-a-held-part-blocks-a-restore.md) | A dump cannot be loaded into a server that still holds a part | open |
 | [sql-2206](sql-2206-a-vertical-tab-hid-a-shared-lock.md) | A vertical tab hid `LOCK IN SHARE MODE` | fixed |
+| [record-2201](record-2201-a-service-is-slow-to-return-after-a-crash.md) | After MySQL restarts, its service can be refused as unreachable for over five seconds | open |
