@@ -6,7 +6,7 @@
 
 **Cause.** That release refuses a table with any deferred trigger but one named `keelwright_guard`.
 
-**Fix.** Each such table has one deferred trigger of that name, which runs the checks of all its guards.
+**Fix.** Each such table has one deferred trigger of that name, which runs the checks of all its guards. The exception is [a service with another role and schema](sql-2204-a-second-services-deferred-key-had-no-guard.md).
 
 **Test.** `TestOneDeferredTriggerGuardsAllOfATablesKeys` (`store/postgres/reserve`).
 

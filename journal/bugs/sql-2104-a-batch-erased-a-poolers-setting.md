@@ -10,7 +10,7 @@
 
 **Fix.** Settings are put back by name. A setting matters only if something reads it, so the names include those that any routine, statement or stored expression reads.
 
-**What is left.** If a routine or a `Custom` reads a name that it builds, the store still uses `RESET ALL`. A session's custom setting whose name no code spells is then lost, since nothing tells it from a part's. Put it on the role or the database.
+**What is left.** If a routine or a `Custom` reads a name that it builds, the store still uses `RESET ALL`. So it does in the cases of [sql-2202](sql-2202-a-setting-with-a-built-name-reached-other-parts.md) and [sql-2203](sql-2203-a-privileged-setting-stopped-a-commit.md). A session's custom setting whose name no code spells is then lost, since nothing tells it from a part's. Put it on the role or the database.
 
 **Test.** `TestTheSessionKeepsItsOwnSettingsWhenAPartsAreUndone` (`store/postgres/reserve`) has a case for each. The second is expected to fail.
 

@@ -269,3 +269,27 @@ func TestNewClaimsGiveWayToAnOutcomeThatWaitsForAClaim(t *testing.T) {
 	h.want(h.send(3, "3"), keelwright.ErrConflict, "an outcome is waiting")
 	h.ok(h.commit(2), h.abort(1), h.send(4, "3"))
 }
+
+func TestDeferredKeysAreGuardedForServicesWithTheirOwnRolesAndSchemas(t *testing.T) {
+	yard, port := emptyHarbor(t), emptyHarbor(t)
+	services := []*harbor{yard, port}
+	notes := yard.Name() + ".notes"
+	yard.Do(`CREATE TABLE notes (); GRANT ALL ON notes TO PUBLIC; GRANT USAGE ON SCHEMA ` + yard.Name() + ` TO PUBLIC`)
+	for _, h := range services {
+		owner := "owner_" + h.Name()
+		h.Do(`CREATE ROLE `+owner+` LOGIN`, `GRANT ALL ON SCHEMA `+h.Name()+` TO `+owner, `SET LOCAL ROLE `+owner+`;`+quayTable,
+			`ALTER TABLE `+notes+` ADD `+h.Name()+` int REFERENCES quays ON DELETE CASCADE INITIALLY DEFERRED`)
+		h.DSN += "&user=" + owner
+		h.serve(claimQuay, quays)
+	}
+	for _, h := range services {
+		addNote := `INSERT INTO ` + notes + ` (` + h.Name() + `) VALUES (1)`
+		app, err := h.Begin()
+		h.ok(err)
+		defer app.Rollback()
+		_, err = app.Exec(addNote)
+		h.ok(err, h.send(1, "1"))
+		h.want(app.Commit(), errFailed, heldNow)
+		h.ok(h.commit(1), h.try(addNote))
+	}
+}

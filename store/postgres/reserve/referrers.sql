@@ -63,7 +63,10 @@ EXCEPTION WHEN invalid_schema_name THEN -- a guard that is out of date must not 
 	RETURN NULL;
 END ${{.Name}}$;
 
-{{/* A table has one deferred trigger for all its guards, since 9d016a19 refuses one with any name but keelwright_guard. */ -}}
+{{/*
+A table has one deferred trigger for all its guards, since 9d016a19 refuses one with any name but keelwright_guard.
+Only a guard that this leaves out, being of another role and schema, gets a further one.
+*/ -}}
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_late() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${{.Name}}$
 DECLARE
 	guard regproc;
@@ -85,7 +88,9 @@ RAISE lock_not_available USING MESSAGE = referrer || ' needs a row of ' || {{lit
 {{define "unguarded referrers" -}}
 SELECT con.conrelid::regclass AS referrer, late FROM (SELECT con.conrelid, con.condeferrable {{.Referrers}} OFFSET 0) AS con, LATERAL (VALUES (false), (con.condeferrable)) AS timing (late)
 	WHERE NOT starts_with((SELECT relname FROM pg_class WHERE oid = con.conrelid), 'keelwright_guard_')
-	AND NOT EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = con.conrelid AND CASE WHEN late THEN g.tgname = 'keelwright_guard' ELSE starts_with(g.tgname, '{{.Pin.Name}}_ref') END AND
+	AND NOT EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = con.conrelid AND CASE WHEN NOT late THEN starts_with(g.tgname, '{{.Pin.Name}}_ref')
+		WHEN g.tgname ~ '^keelwright_guard(_late[0-9a-f_]+)?$' THEN (SELECT ours.pronamespace = runs.pronamespace OR pg_has_role(ours.proowner, runs.proowner, 'MEMBER')
+			FROM pg_proc runs, pg_proc ours WHERE runs.oid = g.tgfoid AND ours.proname = '{{.Pin.Name}}_ref' AND ours.pronamespace = to_regnamespace({{literal .Pin.Schema}})) END AND
 {{- end}}
 
 {{/* This makes one trigger, and says so, for the step to be repeated. */}}
@@ -109,8 +114,9 @@ The trigger leaves out the store's own statements, whose rows a batch checks all
 			RAISE insufficient_privilege USING MESSAGE = format('%s has no guard, and could refer to a row of %s that is only claimed: call Migrate as the owner of both, '
 				'or run GRANT TRIGGER ON %1$s TO %3$I', one.referrer, {{literal .Effect.Label}}, current_user);
 		END IF;
-		EXECUTE format(CASE WHEN one.late THEN 'CREATE CONSTRAINT TRIGGER keelwright_guard AFTER INSERT OR UPDATE ON %2$s INITIALLY DEFERRED'
-			ELSE 'CREATE OR REPLACE TRIGGER %s AFTER INSERT OR UPDATE ON %s' END, '{{.Name}}_ref' || one.referrer::oid, one.referrer) || ${{.Name}}$ FOR EACH ROW
+		EXECUTE format(CASE WHEN one.late THEN 'CREATE CONSTRAINT TRIGGER keelwright_guard%3$s AFTER INSERT OR UPDATE ON %2$s INITIALLY DEFERRED'
+			ELSE 'CREATE OR REPLACE TRIGGER %s AFTER INSERT OR UPDATE ON %s' END, '{{.Name}}_ref' || one.referrer::oid, one.referrer,
+			(SELECT format('_late_%s_%s', to_regnamespace({{literal .Schema}})::oid, tgrelid) FROM pg_trigger WHERE tgrelid = one.referrer AND tgname = 'keelwright_guard')) || ${{.Name}}$ FOR EACH ROW
 			WHEN ((pg_trigger_depth() = 0 AND current_setting('keelwright.changing', true) <> '') IS NOT TRUE)
 			EXECUTE FUNCTION {{.Schema}}. ${{.Name}}$ || CASE WHEN one.late THEN '{{.Name}}_late()' ELSE '{{.Name}}_ref()' END;
 {{- end}}

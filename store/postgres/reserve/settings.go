@@ -24,6 +24,17 @@ func (templateData) ReadsBuiltName() string {
 	return `current_setting\s*\((?!\s*'+[\w.]+'+\s*(::\w+\s*)?[,)])`
 }
 
+// SetsBuiltName matches text that makes a setting, and does not spell its name.
+func (templateData) SetsBuiltName() string {
+	return `set_config\s*\((?!\s*'+[\w.]+'+\s*(::\w+\s*)?,)|\mset\s+((local|session)\s+)?[\w."]*[%'$]`
+}
+
+// StoresBuiltRead matches a stored call of current_setting whose name is no constant.
+func (templateData) StoresBuiltRead() string { return `:funcid (?:2077|3294) [^{]*\{(?!CONST )` }
+
+// StoresBuiltSet matches such a call of set_config.
+func (templateData) StoresBuiltSet() string { return `:funcid 2078 [^{]*\{(?!CONST )` }
+
 // StoresName matches the bytes of a setting's name in a stored call of set_config or current_setting. The first four are its length.
 func (templateData) StoresName() string {
 	return `:funcid (?:207[78]|3294) [^{]*\{CONST [^}[]*\[ (?:-?\d+ ){4}([1-9][\d ]*) \]`

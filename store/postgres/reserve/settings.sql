@@ -4,7 +4,8 @@ The routines that keep one part's settings from the others. They become part of 
 A batch is one transaction, in which a local setting lasts to the end. The server cannot list custom settings such as app.clerk, so nothing
 shows that one has been made. So if the application has any code that may make one, and a batch may run code, its parts go one by one, and
 the settings are put back after each: the server's own, and each custom one that any code names, to make it or to read it.
-Only if code also reads a name that it builds does that take RESET ALL, which loses any setting of the session's that no code names.
+Only if code also reads a name that it builds, or makes a setting that our role may not, does that take RESET ALL,
+which loses any setting of the session's that no code names.
 */}}
 {{define "routines for settings"}}
 CREATE FUNCTION {{.Schema}}.keelwright_may_set_{{.Hash}}(names text[], expression_sets boolean) RETURNS boolean LANGUAGE plpgsql
@@ -27,6 +28,8 @@ CREATE FUNCTION {{.Schema}}.keelwright_settings_{{.Hash}}() RETURNS text[] LANGU
 DECLARE
 	code text[] := ARRAY(SELECT p.prosrc FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_'))
 		{{- range .Effects}}{{with .Custom}} || ARRAY[{{literal .Reserve}}, {{literal .Confirm}}, {{literal .Cancel}}]{{end}}{{end}};
+	bodies text[] := ARRAY(SELECT prosqlbody::text FROM pg_proc WHERE oid >= 16384 AND prosqlbody IS NOT NULL);
+	trees text[] := ARRAY({{.StoredExpressions}}) || bodies;
 	one text;
 	settings text[] := '{}';
 BEGIN
@@ -34,9 +37,12 @@ BEGIN
 		SELECT s.name {{template "settings that were made"}}
 		UNION SELECT (regexp_matches(source, {{literal .NamesSetting}}, 'gi'))[1] FROM unnest(code) AS source
 		UNION SELECT (SELECT string_agg(chr(byte::int), '') FROM string_to_table(bytes[1], ' ') AS byte)
-			FROM ({{.StoredExpressions}} UNION ALL SELECT prosqlbody::text FROM pg_proc WHERE oid >= 16384) AS stored (tree),
-			regexp_matches(tree, {{literal .StoresName}}, 'g') AS bytes
-		UNION SELECT 'keelwright.resets' FROM unnest(code) AS source WHERE source ~* {{literal .ReadsBuiltName}})
+			FROM unnest(trees) AS tree, regexp_matches(tree, {{literal .StoresName}}, 'g') AS bytes
+		UNION SELECT 'keelwright.resets' WHERE EXISTS (SELECT FROM unnest(code) AS source WHERE source ~* {{literal .ReadsBuiltName}})
+			OR EXISTS (SELECT FROM unnest(bodies) AS tree WHERE tree ~ {{literal .StoresBuiltRead}})
+			OR EXISTS (SELECT FROM unnest(trees) AS tree WHERE tree ~ {{literal .StoresBuiltRead}})
+			AND (EXISTS (SELECT FROM unnest(code) AS source WHERE source ~* {{literal .SetsBuiltName}})
+				OR EXISTS (SELECT FROM unnest(trees) AS tree WHERE tree ~ {{literal .StoresBuiltSet}})))
 	LOOP
 		BEGIN
 			settings := settings || ARRAY[[one, current_setting(one, true)]];
@@ -67,6 +73,11 @@ BEGIN
 			END;
 		END IF;
 	END LOOP;
+EXCEPTION WHEN insufficient_privilege THEN -- a SECURITY DEFINER routine has made the setting, and only RESET ALL needs no privilege
+	IF 'keelwright.resets' = ANY (settings[:][1:1]) THEN
+		RAISE;
+	END IF;
+	PERFORM {{.Schema}}.keelwright_put_back_{{.Hash}}(settings || ARRAY[['keelwright.resets', NULL]], is_local);
 END {{.Quote}};
 {{end}}
 

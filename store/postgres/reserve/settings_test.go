@@ -18,6 +18,7 @@ func TestAPartsSettingReachesNoOtherPart(t *testing.T) {
 
 func aPartsSettingReachesNoOtherPart(t *testing.T, dialect *sqltest.Dialect) {
 	const local, read = `set_config('app.clerk', 'alice', true)`, `current_setting('app.clerk', true)`
+	const built = `current_setting('app.' || 'clerk', true)`
 	entries := &reserve.Rows{Table: "entries", Columns: []string{"kind"}}
 	routine := func(body string) string {
 		return `CREATE FUNCTION sign() RETURNS void LANGUAGE plpgsql AS $$ BEGIN ` + body + `; END $$`
@@ -31,8 +32,13 @@ func aPartsSettingReachesNoOtherPart(t *testing.T, dialect *sqltest.Dialect) {
 		"one of the server's": {routine(`SET application_name = alice`), `SELECT sign()`, `current_setting('application_name')`},
 		"names built on both sides": {`CREATE FUNCTION put(k text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.' || k, 'alice', true) $$;
 			CREATE FUNCTION get(k text) RETURNS text LANGUAGE sql AS $$ SELECT current_setting('app.' || k, true) $$`, `SELECT put('clerk')`, `get('clerk')`},
-		"a role":    {`CREATE ROLE alice SUPERUSER;` + routine(`SET LOCAL ROLE alice`), `SELECT sign()`, `current_user`},
-		"a default": {`ALTER TABLE tickets ADD signed text DEFAULT ` + local, ``, read},
+		"names built in stored bodies": {`CREATE FUNCTION put(k text) RETURNS text RETURN set_config('app.' || k, 'alice', true);
+			CREATE FUNCTION get(k text) RETURNS text RETURN current_setting('app.' || k, true)`, `SELECT put('clerk')`, `get('clerk')`},
+		"names built in a default and a statement": {``, `SELECT set_config('app.' || 'clerk', 'alice', true)`, built},
+		"names built in a default and a routine":   {routine(`EXECUTE format('SET LOCAL app.%s = alice', 'clerk')`), `SELECT sign()`, built},
+		"names built in two defaults":              {`ALTER TABLE tickets ADD signed text DEFAULT set_config('app.' || 'clerk', 'alice', true)`, ``, built},
+		"a role":                                   {`CREATE ROLE alice SUPERUSER;` + routine(`SET LOCAL ROLE alice`), `SELECT sign()`, `current_user`},
+		"a default":                                {`ALTER TABLE tickets ADD signed text DEFAULT ` + local, ``, read},
 		"a trigger": {`CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM ` + local + `; RETURN NULL; END $$;
 			CREATE TRIGGER sign AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION sign()`, ``, read},
 	} {
@@ -83,4 +89,24 @@ func theSessionKeepsItsOwnSettings(t *testing.T, name string) {
 	h.ok(h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })...)
 	h.ok(h.commit(3))
 	h.wantNumber(`SELECT count(*) FROM entries WHERE seen = 'acme north Europe/Oslo off'`, 3)
+}
+
+// The service's role may not make these settings, and so cannot put them back by name.
+func TestAPrivilegedSettingNeitherStopsACommitNorReachesAnother(t *testing.T) {
+	for name, value := range map[string]string{"log_min_error_statement": "fatal", "plpgsql.variable_conflict": "use_column"} {
+		t.Run(name, func(t *testing.T) {
+			h := &harbor{Database: dialect.Apart(t).Database(t), t: t}
+			owner := "owner_" + h.Name()
+			h.Do(`CREATE ROLE `+owner+` LOGIN`, `GRANT ALL ON SCHEMA `+h.Name()+` TO `+owner, fmt.Sprintf(`CREATE TABLE entries (seen text);
+				CREATE FUNCTION enter() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
+				BEGIN INSERT INTO entries VALUES (current_setting('%s')); SET LOCAL %[1]s = %s; END $$`, name, value))
+			h.DSN += "&user=" + owner
+			enter := &reserve.Custom{Name: "enter", Confirm: `SELECT enter()`}
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Run(enter) }, enter)
+			h.ok(h.send(1, ""), h.send(2, ""), h.send(3, ""))
+			h.ok(h.together(func() error { return h.commit(1) }, func() error { return h.commit(2) })...)
+			h.ok(h.commit(3))
+			h.wantNumber(`SELECT count(*) FROM entries WHERE seen <> '`+value+`'`, 3)
+		})
+	}
 }
