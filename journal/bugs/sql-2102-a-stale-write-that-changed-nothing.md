@@ -8,7 +8,7 @@
 
 **Cause.** The guard checked the difference only if the counter had changed.
 
-**Fix.** It checks every update. A counter may stay as it is only if another counter of the row changes. A trigger `UPDATE OF` the column was rejected, since an ORM assigns every column.
+**Fix.** It checks every update, and [every counter](sql-2201-one-counter-hid-a-stale-write-to-another.md) of the row. A trigger `UPDATE OF` the column was rejected, since an ORM assigns every column.
 
 **Test.** `TestAStaleWriteIsRefusedThoughItChangesNothing` (`store/postgres/reserve`).
 

@@ -152,8 +152,8 @@ func TestAHeldRowKeepsItsKeyWhenItsEnumIsMadeAgain(t *testing.T) {
 const adjusting = `SET LOCAL keelwright.adjusting = on; `
 
 // adding is the same for a row that a part may have taken from.
-func adding(n int) string {
-	return fmt.Sprintf(`%sSET LOCAL keelwright.difference = %d; `, adjusting, n)
+func adding(n any) string {
+	return fmt.Sprintf(`%sSET LOCAL keelwright.difference = '%v'; `, adjusting, n)
 }
 
 // An ORM reads a row, changes one field, and saves them all.
@@ -339,5 +339,18 @@ func TestAStaleWriteIsRefusedThoughItChangesNothing(t *testing.T) {
 	h.serve(func(hold *reserve.Hold, _ string) { hold.Take(quayRoom, 1, 1); hold.Take(cranes, 1, 1) }, quayRoom, cranes)
 	h.ok(h.send(1, ""))
 	h.want(h.try(adding(-1)+`UPDATE quays SET n = 9, version = 9`), errFailed, "keelwright.difference")
-	h.Do(adding(-1)+`UPDATE quays SET cranes = cranes - 1`, adding(0)+`UPDATE quays SET version = 11`) // the controls
+	h.Do(adding("n=0, cranes=-1")+`UPDATE quays SET cranes = cranes - 1`, adding(0)+`UPDATE quays SET version = 11`) // the controls
+}
+
+// The writer read 10 and 5, and sells one of each.
+func TestAChangeToOneCounterHidesNoStaleWriteToAnother(t *testing.T) {
+	cranes := &reserve.Counter{Table: "quays", Column: "cranes", Key: []string{"id"}}
+	h := emptyHarbor(t)
+	h.Do(quayTable, `ALTER TABLE quays ADD cranes int; INSERT INTO quays VALUES (1, 10, 5)`)
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Take(quayRoom, 1, 1) }, quayRoom, cranes)
+	h.ok(h.send(1, ""), h.commit(1))
+	for _, difference := range []string{"-1", "n=-1, cranes=-1", "cranes=-1", "m=0, cranes=-1", "n=none, cranes=-1"} {
+		h.want(h.try(adding(difference)+`UPDATE quays SET n = 9, cranes = 4`), errFailed, "keelwright.difference")
+	}
+	h.Do(adding(-1)+`UPDATE quays SET n = 8, cranes = 4`, adding("cranes = +2,n=0")+`UPDATE quays SET cranes = 6`) // the controls
 }

@@ -78,15 +78,12 @@ BEGIN
 			RETURN NULL;
 		ELSIF current_setting('keelwright.difference', true) <> '' THEN
 			IF {{literal .Table}}::regclass IS NOT NULL AND (NEW.{{.Column}}::numeric - OLD.{{.Column}}
-				= substring(current_setting('keelwright.difference') FROM '^[-+]?[0-9]*[.]?[0-9]+$')::numeric) IS NOT TRUE THEN
-				-- A stale value may equal the present one. So the column may stay as it is only if another counter, which some pin names, has changed.
-				IF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS NOT DISTINCT FROM OLD.{{.Column}} AND EXISTS (
-					SELECT FROM jsonb_each(to_jsonb(NEW)) AS c, pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid WHERE c.value <> to_jsonb(OLD) -> c.key
-					AND g.tgrelid = TG_RELID AND starts_with(g.tgname, 'keelwright_guard_pin_') AND strpos(p.prosrc, '.' || c.key || '(') > 0) THEN
-					RETURN NULL;
-				END IF;
+				= coalesce(substring(current_setting('keelwright.difference') FROM '^[-+]?[0-9]*[.]?[0-9]+$'),
+					(SELECT stated[2] FROM regexp_matches(current_setting('keelwright.difference'), '([^,=]+)= *([-+]?[0-9]*[.]?[0-9]+) *(?:,|$)', 'g') AS stated
+					WHERE trim(stated[1]) = (parse_ident({{literal .Column}}))[1]))::numeric) IS NOT TRUE THEN -- a stale value may equal the present one, so no counter is exempt
 				RAISE serialization_failure USING MESSAGE = format('the write would not change %s by %s, as keelwright.difference says, and could lose reservations: '
-					'add to the column or subtract from it in one statement', {{literal .Label}}, current_setting('keelwright.difference'));
+					'add to the column or subtract from it in one statement, and if the row''s counters change by different amounts, name them all, as in ''free=-1, plugs=0''',
+					{{literal .Label}}, current_setting('keelwright.difference'));
 			END IF;
 		ELSIF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}} OR {{template "adjusting"}} IN ('on', 'true') THEN
 			IF EXISTS ({{template "other holders" .}}) THEN
