@@ -47,6 +47,12 @@ Somebody else read each change to an existing test, apart from the last few: one
 - The audit's repair of a restored SQL shard gives `--discard`, after it has seen the refusal.
 - The lab's bookings that share a key differ, so it answers `ErrKeyReused` by fetching the first result. It would not notice a false one.
 
+## Tests that failed on a crowded machine
+
+Three full runs had failures in the SQL stores' tests, each time in other tests, at a load of 70 to 170 on 32 cores. Most were a lease or MariaDB's limit on idleness running out, and `TestAPartOfTwoStatementsCostsNoMoreThanItDid` counted periodic work.
+No sync took over half a second in the last two runs. In one trace a garbage collection under the race detector took 1.7 s, which may be how a whole test process stalls, but we have not shown that.
+`scripts/test` now runs 36 tests at once where it ran up to 256, and counts costs by themselves.
+
 ## Speed
 
 `9d016a19` and `32179a67` ran in turn on one 32-core virtual machine, for 15 s each, after one pair of runs to warm up. `harborline` ran at 30,000 bookings a second, and `databases`, which has reservations in PostgreSQL, at 10,000.

@@ -748,3 +748,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-2205](sql-2205-a-held-part-blocks-a-restore.md) | A dump cannot be loaded into a server that still holds a part | open |
 | [sql-2206](sql-2206-a-vertical-tab-hid-a-shared-lock.md) | A vertical tab hid `LOCK IN SHARE MODE` | fixed |
 | [record-2201](record-2201-a-service-is-slow-to-return-after-a-crash.md) | After MySQL restarts, its service can be refused as unreachable for over five seconds | open |
+| [sql-2201](sql-2201-one-counter-hid-a-stale-write-to-another.md) | A change to one counter hid a stale write to another | fixed |
+| [sql-2202](sql-2202-a-setting-with-a-built-name-reached-other-parts.md) | A setting reached other parts if a stored expression built its name | fixed |
+| [sql-2203](sql-2203-a-privileged-setting-stopped-a-commit.md) | A commit was never applied if it made a privileged setting | fixed |
+| [sql-2204](sql-2204-a-second-services-deferred-key-had-no-guard.md) | An abort deleted a committed row whose table had deferred keys to two services' claims | fixed |
