@@ -36,7 +36,8 @@ func TestAReplicaFromBeforeTheSplitHoldsNoPartOnceASlotHasMoved(t *testing.T) {
 			prepare := func(way string) error {
 				part := keelwright.Part{Tx: must(c.Begin(b.ctx(), op(deposit))).ID(), Service: service}
 				err := ways[way](b.ctx(), keelwright.Request{Part: part, Payload: []byte(deposit), Roster: []byte("roster")})
-				check(replica.Abort(b.ctx(), part))
+				// A store gives up a call while its server seems silent, and a participant then repeats it.
+				b.eventually("the part is discarded", func() bool { return replica.Abort(b.ctx(), part) == nil })
 				return err
 			}
 			for way := range ways {
