@@ -50,8 +50,10 @@ Somebody else read each change to an existing test, apart from the last few: one
 ## Tests that failed on a crowded machine
 
 Three full runs had failures in the SQL stores' tests, each time in other tests, at a load of 70 to 170 on 32 cores. Most were a lease or MariaDB's limit on idleness running out, and `TestAPartOfTwoStatementsCostsNoMoreThanItDid` counted periodic work.
-No sync took over half a second in the last two runs. In one trace a garbage collection under the race detector took 1.7 s, which may be how a whole test process stalls, but we have not shown that.
-`scripts/test` now runs 36 tests at once where it ran up to 256, and counts costs by themselves.
+No sync took over half a second in the last two runs. With 36 tests at once in place of up to 256, one more run failed: a store took its PostgreSQL for silent, and the test did not repeat its `Abort`.
+
+A timer inside `verify/e2e/shards` then showed the whole process standing still for 0.3 to 0.5 s at a time, in the kernel, once it had grown to 3 GB. Every ten seconds or so its memory fell by 0.4 GB in 0.2 s, which fits the race detector clearing its shadow memory.
+We did not catch a stall of the 1.5 s that the failure needs. `scripts/test` now deals each large package to several processes of three tests at a time, so that none grows so far, and counts costs by themselves.
 
 ## Speed
 
