@@ -9,7 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 )
 
 // The client asks as a console does, with a profile from before the revocation. The revoked acceptor is the first to answer,
@@ -18,9 +18,6 @@ func TestACommandForgetsARevokedAcceptorsLayoutOnceItKnowsOfTheRevocation(t *tes
 	for name, edited := range map[string]bool{"control, the layout is true": false, "it is false": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newShell(t)
-			if edited {
-				knownbug.MayFail(t, "guard-2106")
-			}
 			s.found(3)
 			s.copyFile("c/admin.toml", "old.toml")
 			if err := os.Rename(filepath.Join(s.dir, "c/acceptor-2"), filepath.Join(s.dir, "revoked")); err != nil {
@@ -37,7 +34,9 @@ func TestACommandForgetsARevokedAcceptorsLayoutOnceItKnowsOfTheRevocation(t *tes
 			path := filepath.Join(s.dir, "revoked/acceptor.toml")
 			profile := must(config.Load(path))
 			if edited {
-				profile.Acceptors[0].Generation = 9 << 32
+				for i, dead := range must(localcluster.FreeAddresses(2)) {
+					profile.Acceptors[i].Generation, profile.Acceptors[i].Address = 9<<32, dead
+				}
 			}
 			if err := errors.Join(os.Remove(path), profile.Save(path), os.RemoveAll(profile.Server.Dir)); err != nil {
 				t.Fatal(err)

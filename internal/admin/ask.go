@@ -70,8 +70,8 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 	}
 	ask := func(a config.Acceptor) {
 		var groups Groups
-		if _, err := c.request(ctx, a, groupsPath, nil, &groups); err == nil {
-			c.learn(groups)
+		if cert, err := c.request(ctx, a, groupsPath, nil, &groups); err == nil {
+			c.learn(a, cert, groups)
 			tell(news{from: a})
 		}
 		answer := Answer[T]{Acceptor: a.ID, Address: a.Address, View: new(T)}
@@ -81,9 +81,8 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 		}
 		tell(news{a, &answer})
 	}
-	for asked := (map[config.Acceptor]*Answer[T]{}); ; {
-		var answers []Answer[T]
-		all := c.Acceptors()
+	asked := map[config.Acceptor]*Answer[T]{}
+	collect := func(all []config.Acceptor) (answers []Answer[T], complete bool) {
 		for _, a := range all {
 			if answer, ok := asked[a]; !ok {
 				asked[a] = nil
@@ -92,8 +91,15 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 				answers = append(answers, *answer)
 			}
 		}
-		if len(answers) == len(all) {
-			return withoutRevoked(c, answers)
+		return answers, len(answers) == len(all)
+	}
+	for witnesses := c.witnesses(); ; {
+		_, witnessed := collect(witnesses)
+		answers, complete := collect(c.Acceptors())
+		if complete && (witnessed || fromMajority(answers)) {
+			answers = withoutRevoked(c, answers)
+			c.heardMajority.Store(fromMajority(answers))
+			return answers
 		}
 		if n := <-heard; n.answer != nil {
 			asked[n.from] = n.answer

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -23,10 +24,13 @@ type Client struct {
 	profile *config.Profile
 	keyring *config.Keyring // a console runs for longer than a certificate may last
 
-	mu     sync.Mutex
-	seeds  []config.Acceptor
-	layout protocol.Layout
-	links  map[uint16]*http.Transport // by acceptor, since each must prove its own name
+	mu      sync.Mutex
+	seeds   []config.Acceptor
+	layout  protocol.Layout
+	links   map[uint16]*http.Transport // by acceptor, since each must prove its own name
+	tellers []*teller
+
+	heardMajority atomic.Bool // in the last round
 }
 
 // NewClient returns a client that uses an admin's profile.

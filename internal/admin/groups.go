@@ -76,7 +76,7 @@ func routeGroups(mux *http.ServeMux, src Source) {
 	})
 }
 
-// Layout is all that the acceptors have told this client of the groups.
+// Layout is all that the acceptors have told this client of the groups, except those since found to be revoked.
 func (c *Client) Layout() protocol.Layout {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -131,10 +131,4 @@ func (c *Client) Acceptors() []config.Acceptor {
 func (c *Client) Amend(ctx context.Context, change ...protocol.Group) []Answer[Groups] {
 	body, _ := json.Marshal(GroupsOf(protocol.Layout{Groups: change})) // it has nothing that can fail
 	return askAll[Groups](ctx, c, groupsPath, body)
-}
-
-func (c *Client) learn(groups Groups) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.layout, _ = c.layout.Merge(groups.Layout())
 }
