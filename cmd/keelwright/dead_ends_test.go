@@ -3,31 +3,57 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
-// TestAMistypedAdditionIsCalledOff is the control, in which no machine starts.
-func TestAnAdditionIsCalledOffThoughOneMachineHasStarted(t *testing.T) {
+// In TestAMistypedAdditionIsCalledOff no machine starts.
+func TestAMistypedAdditionIsFinishedOnceOneMachineHasStarted(t *testing.T) {
 	s := newShell(t)
-	knownbug.Fails(t, "ops-1002")
 	s.found(1)
-	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	const serve = "serve -p c/acceptor-0/acceptor.toml"
+	founder := s.start(serve, nil)
 	s.eventually("status -p c/admin.toml", "1 of 1 acceptors are serving")
-	add := "add c --acceptors " + strings.Join(must(localcluster.FreeAddresses(3)), ",")
+	addresses := must(localcluster.FreeAddresses(5))
+	add := "add c --acceptors " + strings.Join(addresses[:3], ",")
 	s.interrupt(add, "starting")
 	s.start("serve -p c/acceptor-16/acceptor.toml", nil)
 	s.eventually("status -p c/admin.toml", "joining")
-	s.ok(add + " --cancel")
+	s.fails(add+" --cancel", "keelwright replace")
+
+	// Only the groups in service can tell that it has never been active.
+	s.terminate(founder)
+	s.fails("replace c --acceptor 17 --with "+addresses[3], "refused")
+	s.start(serve, nil)
+
+	var replacements []*exec.Cmd
+	for i, address := range addresses[3:] {
+		replacements = append(replacements, s.start(fmt.Sprintf("replace c --acceptor %d --with %s", 17+i, address), nil))
+		s.await("the new machine's folder", func() bool {
+			return must(config.LoadAuthority(filepath.Join(s.dir, "c/authority.toml"))).Acceptors[2+i].Address == address
+		})
+		s.start(fmt.Sprintf("serve -p c/acceptor-%d-replacement-1/acceptor.toml", 17+i), nil)
+	}
+	for _, replace := range replacements {
+		if err := replace.Wait(); err != nil {
+			t.Fatal(err, replace.Stderr)
+		}
+	}
+	s.ok("add c --acceptors "+strings.Join(slices.Delete(addresses, 1, 3), ","), "group 1 is taking transactions")
 	s.ok("revoke service/yard --authority c/authority.toml")
+	s.ok("retire c --group 0", "safe to switch off")
 }
 
 func TestAHeldPartIsReleasedOrListedByPending(t *testing.T) {

@@ -1,11 +1,16 @@
 # ops-1002. A mistyped `add` of which one machine has started cannot be undone
 
-**Open.** Found by the outside search of the operator's tools.
+**Fixed.** Found by the outside search of the operator's tools.
 
 **How it showed.** Two of a new group's three addresses were wrong, and the first machine was started. `add --cancel`, `replace` and `retire` each refuse, and point to another. From then on `pause` never runs its command, and `revoke` and `retire` exit with 1, though the other groups do save a revocation.
 
 **Cause.** One started member tells the cluster of its group, as *joining*. A layout never drops a group, and has no stage for one that was abandoned.
 
-**A fix, not yet tried.** A final stage that bars the group's activation. It must win against an `add` that runs at the same time, so it needs the model. Having the commands ignore a joining group is not safe: a group that has lost its disks shows as joining too.
+**Fix.** `replace` gives a silent member's place to another machine without the group's own majority, if a sound majority of every group in service says that it is still joining. Those groups save the replacement. `add` can then finish, and the refusal of `--cancel` says so.
 
-**Test.** `TestAnAdditionIsCalledOffThoughOneMachineHasStarted` (`cmd/keelwright`), which is marked.
+We considered two other ways. A final stage that bars the activation would need a new format, and must win against an `add` that runs at the same time. Having the commands ignore a joining group is not safe, since a group that has lost its disks calls itself joining too.
+If an activation reached only acceptors that are now silent, the replacements are lost disks, which abstain, and the old keys are revoked.
+
+**Test.** `TestAMistypedAdditionIsFinishedOnceOneMachineHasStarted` (`cmd/keelwright`). It takes the place of a marked test that demanded `--cancel` as the way out.
+
+**Cost.** The operator needs somewhere to run the replacements, which may be other ports of the same machines.

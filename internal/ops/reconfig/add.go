@@ -65,13 +65,13 @@ func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) error 
 	// An acceptor holds to the first claim on a number that it hears of, so no two claims can
 	// both get a majority of one group.
 	saved := o.Client.Amend(ctx, g)
-	for _, other := range o.Client.Layout().Groups {
-		claims := admin.Count(saved, other.ID, func(theirs *admin.Groups) bool {
+	for _, other := range inService(o.Client.Layout()) {
+		claims := admin.Count(saved, other, func(theirs *admin.Groups) bool {
 			claim, ok := theirs.Layout().Group(g.ID)
 			return ok && claim.Token == g.Token
 		})
-		if inService := other.Stage == protocol.Active || other.Stage == protocol.Retiring; inService && claims < o.Client.Majority(other.ID) {
-			o.say("enrolling", "waiting for a majority of group %d to record group %d", other.ID, g.ID)
+		if claims < o.Client.Majority(other) {
+			o.say("enrolling", "waiting for a majority of group %d to record group %d", other, g.ID)
 			return nil
 		}
 	}

@@ -103,3 +103,13 @@ func (s survey) anyServing() (*admin.Status, error) {
 	}
 	return nil, refuse("no acceptor is serving, and only a running cluster can be changed; see `keelwright status`")
 }
+
+// inService lists the groups that decide transactions.
+func inService(l protocol.Layout) (ids []protocol.GroupID) {
+	for _, g := range l.Groups {
+		if g.Stage == protocol.Active || g.Stage == protocol.Retiring {
+			ids = append(ids, g.ID)
+		}
+	}
+	return ids
+}
