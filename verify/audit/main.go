@@ -11,6 +11,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -151,7 +152,7 @@ func auditAll() error {
 	}
 
 	var runs errgroup.Group
-	var failed atomic.Int32
+	var failed, marked atomic.Int32
 	runs.SetLimit(*parallel)
 	total, leftOut := 0, 0
 	for _, sc := range scenarios {
@@ -174,6 +175,8 @@ func auditAll() error {
 			passed := err == nil
 			if fmt.Printf("%s", report); !passed {
 				failed.Add(1)
+			} else if bytes.Contains(report, []byte(knownLabel)) {
+				marked.Add(1)
 			}
 			if !passed || *keep {
 				return nil
@@ -191,7 +194,7 @@ func auditAll() error {
 	case failed.Load() > 0:
 		return fmt.Errorf("%d of %d scenarios failed; their records, logs and disks are in %s", failed.Load(), total, root)
 	}
-	fmt.Printf("%d scenarios kept every promise.\n", total)
+	fmt.Printf("%d scenarios kept every promise, and %d showed only known bugs.\n", total-int(marked.Load()), marked.Load())
 	if leftOut > 0 {
 		fmt.Printf("%d were NOT RUN.\n", leftOut)
 	}
@@ -241,7 +244,11 @@ func judge(dir string) (report string, passed bool) {
 		return fmt.Sprintf("FAIL %s: %v\n", dir, err), false
 	}
 	v := check(events, s)
-	passed = len(v.violations) == 0
+	fresh, known := sortOut(s.Scenario, v.violations)
+	passed = len(fresh) == 0
+	if n := v.counts[excusedVetoes]; n > 0 {
+		known["core-14"] = n
+	}
 
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s %s, seed %d: with a majority, the slowest lock took %v and the slowest answer %v\n    ",
@@ -252,7 +259,10 @@ func judge(dir string) (report string, passed bool) {
 	}
 	b.WriteString("\n")
 	broken := map[string]int{}
-	for _, x := range v.violations {
+	for _, bug := range slices.Sorted(maps.Keys(known)) {
+		fmt.Fprintf(&b, "     %s %s: %d violations\n", knownLabel, bug, known[bug])
+	}
+	for _, x := range fresh {
 		if broken[x.promise]++; broken[x.promise] <= 3 {
 			fmt.Fprintf(&b, "     %s: %s %s\n", x.promise, x.tx, x.detail)
 		}
