@@ -135,7 +135,7 @@ func (b *book) awaitProgress(after string) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		for _, client := range clients {
-			if n := b.commits[client] - before[client]; n < 4 {
+			if n := b.commits[client] - before[client]; n < 8 {
 				return fmt.Errorf("%s has committed %d orders", client, n)
 			}
 		}
