@@ -28,8 +28,7 @@ const keysWithheld = "results withheld from another client"
 
 const lateResults = "results fetched at the retention's end"
 
-// leaseSlack is the time that a service has to notice that a lease has ended, and to roll the work back.
-// The function of Run may use the whole lease, so that cannot begin sooner.
+// leaseSlack is how near to the end of a lease a fault must come to have delayed it.
 const leaseSlack = 250 * time.Millisecond
 
 func (c *checker) gatherBookings(events []event, all []*transaction) {
@@ -311,7 +310,7 @@ func (c *checker) checkLeases(events []event) {
 			fs[fault{down, network, ""}] || c.nextBoot(e.Peer, e.At) < due {
 			continue
 		}
-		if c.counts["leases ended"]++; end > due+leaseSlack {
+		if c.counts["leases ended"]++; end > due {
 			c.fail(leaseEnds, "", "%s kept work open for %v%s", e.Peer, end-e.At, c.machineDuring(due, min(end, due+goodSpell)))
 		}
 	}
