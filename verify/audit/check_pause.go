@@ -82,8 +82,12 @@ func (c *checker) checkResumed(due event, all []*transaction) {
 func (c *checker) afterPauses(tx *transaction, from time.Duration, call event) time.Duration {
 	began, to := from, call.At
 	// If another process had submitted it too by then, the copy that reached a service may be that one's.
+	// So may a prepare of this process's last call, which another service's no has overtaken.
 	aloneAt := func(at time.Duration) bool {
-		return !slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == told && e.Node != call.Node && e.Since <= at })
+		return !slices.ContainsFunc(tx.events, func(e event) bool {
+			overtaken := e.Result == aborted && e.At <= call.Since && at-e.At < repeatGap
+			return e.Kind == told && e.Since <= at && (e.Node != call.Node || overtaken)
+		})
 	}
 	for _, o := range c.outages {
 		if _, named := tx.Ops[o.node]; named && o.kind == stuck && o.peer == pauser && o.mayStart < to {

@@ -114,6 +114,8 @@ func (r *rig) retire(group int, names []string, meanwhile func()) {
 	r.acceptors = slices.DeleteFunc(r.acceptors, func(name string) bool { return slices.Contains(names, name) })
 }
 
+var retirementBegun = regexp.MustCompile(`takes no new transactions|epochs to close`)
+
 // growAndShrink moves the cluster to a second group, with crashes on the way. A service that holds
 // parts is away from before the retirement until after it, and must learn from the successor.
 func growAndShrink(r *rig) {
@@ -131,6 +133,8 @@ func growAndShrink(r *rig) {
 	r.kill(away)
 	r.mend()
 	r.retire(0, old, func() {
+		// It rightly refuses to begin while a member of the successor is down.
+		r.await("retire to begin", func() bool { return retirementBegun.MatchString(r.log("retire")) })
 		for range 4 {
 			r.sleep(0, 3)
 			victim := r.anyOf(r.acceptors)
