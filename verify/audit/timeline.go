@@ -34,14 +34,14 @@ type member struct {
 	joined, retired time.Duration
 	firstBoot       time.Duration // which is no restart
 	boots, losses   []time.Duration
+	replacements    []time.Duration
 }
 
 // A timeline is what the rig did to the cluster, and so who could talk to whom at any moment.
 type timeline struct {
-	outages      []outage
-	groups       map[int][]*member
-	catchUps     []time.Duration
-	replacements []time.Duration
+	outages  []outage
+	groups   map[int][]*member
+	catchUps []time.Duration
 }
 
 func newTimeline(events []event) *timeline {
@@ -75,7 +75,7 @@ func newTimeline(events []event) *timeline {
 		case diskLost:
 			members[e.Node].losses = append(members[e.Node].losses, e.At)
 			if e.Text == "replaced" {
-				tl.replacements = append(tl.replacements, e.At)
+				members[e.Node].replacements = append(members[e.Node].replacements, e.At)
 			}
 		case caughtUp:
 			tl.catchUps = append(tl.catchUps, e.At)

@@ -103,16 +103,30 @@ func (c *checker) mayNeverKnow(tx *transaction, e event) bool {
 	if e.Result != unknown || tx.Service != noSuchService || !c.gaveOnlyID(tx, e) || c.savedAt(tx, e.Since) < e.Since {
 		return false
 	}
-	since := []time.Duration{c.minted(tx)}
-	if anyBetween(c.replacements, c.minted(tx), e.At) { // its abort is then only presumed, even after catching up
-		since = append(since, slices.DeleteFunc(slices.Clone(c.catchUps), func(t time.Duration) bool { return t < c.minted(tx) })...)
-	}
-	for _, group := range c.groups {
+	for _, group := range c.answeringFor(tx, e.At) {
+		since := []time.Duration{c.minted(tx)}
+		// After a replacement its abort is only presumed, even once the group has caught up.
+		if slices.ContainsFunc(group, func(m *member) bool { return anyBetween(m.replacements, c.minted(tx), e.At) }) {
+			since = append(since, slices.DeleteFunc(slices.Clone(c.catchUps), func(t time.Duration) bool { return t < c.minted(tx) })...)
+		}
 		if slices.ContainsFunc(since, func(from time.Duration) bool { return c.majorityRestarted(group, from, e.At) }) {
 			return true
 		}
 	}
 	return false
+}
+
+// answeringFor returns a transaction's own group, and once that has retired the younger ones too.
+func (c *checker) answeringFor(tx *transaction, at time.Duration) (groups [][]*member) {
+	id, _ := keelwright.ParseID(tx.Tx) // those of the checker's own tests are then in the first group
+	own := int(id.Epoch().Series>>48) / groupStride
+	retired := slices.ContainsFunc(c.groups[own], func(m *member) bool { return m.retired <= at })
+	for number, group := range c.groups {
+		if number == own || retired && number > own {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // ruleFor keeps the waits for a service that does not exist apart, so that they hide no others.
