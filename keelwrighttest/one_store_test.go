@@ -250,6 +250,24 @@ func TestAStoreKeepsItsNameUntilItIsReplacedOnPurpose(t *testing.T) {
 	}
 }
 
+func TestAStoreThatHasCommittedNothingKeepsItsName(t *testing.T) {
+	t.Parallel()
+	cluster := keelwrighttest.New(t)
+	profile := cluster.ServiceProfile("vessel")
+	ctx, stop := context.WithCancel(patiently(t))
+	defer stop()
+	if err := keelwright.Serve(ctx, profile, openVessel(t), keelwright.WithTrace(keelwright.Trace{Ready: stop})); err != nil {
+		t.Fatal(err)
+	}
+	for i := range keelwrighttest.Acceptors {
+		cluster.StopAcceptor(i)
+		cluster.StartAcceptor(i)
+	}
+	if err := keelwright.Serve(patiently(t), profile, openVessel(t)); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("an empty store was started while the real one was stopped, and Serve returned %v", err)
+	}
+}
+
 // An exchangeable store is one whose data can be swapped while it is served, as that behind an agent can.
 type exchangeable struct {
 	*embedded.DB
