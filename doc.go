@@ -9,7 +9,7 @@
 //
 //	nil           committed: every service applies its part
 //	ErrAborted    aborted: no service applies its part
-//	ErrRefused    nothing happened, because no service was asked: the work may be tried again
+//	ErrRefused    nothing happened, because no service was asked to vote: the work may be tried again
 //	ErrInvalid    nothing happened, and trying again will not help
 //	ErrUnknown    the wait ended first: submit it again or look it up, but do not redo the work
 //

@@ -54,8 +54,8 @@ var (
 	ErrInvalid = sdk.ErrInvalid                    // nothing happened, and trying again will not help
 )
 
-// An AbortedError reports a saved abort: no service applies its part. The work may be tried
-// again as a new transaction.
+// An AbortedError reports that no service applies its part: the abort is saved, or [Client.Run] gave
+// the work up without submitting it. The work may be tried again as a new transaction.
 type AbortedError struct {
 	ID      ID // zero if [Client.Run] gave the work up before it had one
 	Cause   Cause
@@ -80,7 +80,7 @@ func (*AbortedError) Is(target error) bool { return target == ErrAborted }
 // Unwrap returns Err.
 func (e *AbortedError) Unwrap() error { return e.Err }
 
-// A RefusedError reports that nothing happened and nothing will: no service was asked. The work
+// A RefusedError reports that nothing happened and nothing will: no service was asked to vote. The work
 // may be tried again as a new transaction.
 type RefusedError struct {
 	Cause      Cause

@@ -85,8 +85,8 @@ func (t *Transaction) refuse(err error) bool {
 }
 
 // MarshalBinary encodes the transaction, so that it can be saved before it is submitted and
-// submitted again after a crash. From then on a copy may be anywhere, so where the transaction
-// would have been refused it is aborted instead.
+// submitted again after a crash. From then on a copy may be anywhere, so it is never refused. It waits
+// while the cluster is busy, and is aborted for any other cause of a refusal.
 func (t *Transaction) MarshalBinary() ([]byte, error) {
 	if err := t.share(); err != nil {
 		return nil, err
