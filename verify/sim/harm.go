@@ -80,7 +80,7 @@ func (a *acceptor) suffer(harm func(*acceptor)) fault {
 }
 
 func (a *acceptor) markBad() {
-	a.bad, a.soundFrom = true, len(a.boots)
+	a.bad, a.soundFrom, a.w.hadBadDisk = true, len(a.boots), true
 	a.reaches, a.promises = map[protocol.SeriesID][]mark{}, newPromises()
 	a.group.apartAt = a.w.now
 }

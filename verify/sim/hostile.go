@@ -16,15 +16,16 @@ import (
 // A hostile client is excused nothing: every promise holds even for the transactions that it
 // submits. A hostile service has a credential for a service that an honest store also serves. It
 // can lie about that service's part, so the transactions that name the service and were begun before
-// the revocation are exposed: they may have two outcomes, and P4 is timed from the revocation. Even
+// the revocation are exposed: beside a bad disk they may have two outcomes, and P4 is timed from the revocation. Even
 // they commit only if every other service voted prepared, and are told only what F+1 disks have held.
 
 // hostility is the world's side of that.
 type hostility struct {
-	hostiles  []*hostile
-	stolen    string        // the hostile service's name, if there is one
-	revokedAt time.Duration // [protocol.Never] until then
-	overheard overheard
+	hostiles   []*hostile
+	hadBadDisk bool          // at any time of the run
+	stolen     string        // the hostile service's name, if there is one
+	revokedAt  time.Duration // [protocol.Never] until then
+	overheard  overheard
 
 	replacedKeys map[string]bool // revoked too, though nobody stole them; see rivals.go
 }
@@ -165,3 +166,8 @@ func (h *hostile) Connected(protocol.Time, protocol.Peer, protocol.Identity) {}
 func (h *hostile) Disconnected(protocol.Time, protocol.Peer)                 {}
 func (h *hostile) Suspected(protocol.Time, protocol.Peer, bool)              {}
 func (h *hostile) Tick(protocol.Time) protocol.Time                          { return protocol.Never }
+
+// mayHaveTwoOutcomes reports whether a lie may have met a bad disk.
+func (w *world) mayHaveTwoOutcomes(t *transaction) bool {
+	return t.exposed && !w.restores && (w.losesWrites || w.hadBadDisk)
+}

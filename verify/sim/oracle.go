@@ -331,7 +331,7 @@ func (w *world) save(t *transaction, outcome protocol.Outcome) {
 			w.violate("P1", "%v committed, but %s never voted prepared", t.ID, op.Service)
 		}
 	}
-	if t.exposed && !w.restores {
+	if w.mayHaveTwoOutcomes(t) {
 		return
 	}
 	if outcome == protocol.Committed && len(t.Ops) == 0 && !t.exposed {
@@ -427,7 +427,7 @@ func (w *world) checkStores() {
 			part := protocol.Part{ID: t.ID, Service: op.Service}
 			s := w.storeOf(op.Service)
 			committed, applied := t.saved == protocol.Committed, s.applied[part] == 1
-			if (!t.exposed || w.restores) && committed != applied && (applied || !s.holds(part) && !w.mayLack(s, t)) {
+			if !w.mayHaveTwoOutcomes(t) && committed != applied && (applied || !s.holds(part) && !w.mayLack(s, t)) {
 				w.violate("applied once", "%v is %v, and %s applied it %d times", t.ID, t.saved, op.Service, s.applied[part])
 			}
 		}
