@@ -3,6 +3,7 @@ package keelwrighttest_test
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -121,6 +122,31 @@ func TestALedgersConsumerSkipsNothingAfterARestore(t *testing.T) {
 	}
 	if n, err := read(backup, kept+1); n != 5 || err != nil {
 		t.Errorf("from the end of the copy it gets %d entries and %v", n, err)
+	}
+}
+
+func TestAWordRenumbersTheEntriesSinceTheRestoreOnlyOnce(t *testing.T) {
+	t.Parallel()
+	cluster, dir := keelwrighttest.New(t), t.TempDir()
+	profile, original := cluster.ServiceProfile("vessel"), openVesselIn(t, dir)
+	mustStart(t, profile, original).Close()
+	record(t, original, 1)
+	backup := backUp(t, original, dir)
+	mustStart(t, profile, original).Close()
+	record(t, backup, 1)
+	_, refusal := start(t, profile, backup)
+	var indexes [2][]uint64
+	for i := range indexes {
+		mustStart(t, profile, backup, word.In(refusal)).Close()
+		record(t, backup, 1)
+		for e, err := range backup.Ledger(1) {
+			if indexes[i] = append(indexes[i], e.Index); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if leapt := indexes[0][1]; leapt == 2 || !slices.Equal(indexes[1], []uint64{1, leapt, leapt + 1, leapt + 2}) {
+		t.Errorf("after each start with the word, the indexes are %v", indexes)
 	}
 }
 

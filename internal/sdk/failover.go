@@ -75,7 +75,9 @@ const unchecked = math.MaxUint64
 // noteChecked ends a turn.
 func (p *Participant) noteChecked() {
 	f := &p.failovers
-	f.mayBegin.Store(p.machine.MayBegin())
+	if may := p.machine.MayBegin(); !f.mayBegin.Swap(may) && may && p.verdicts != nil {
+		p.verdicts.LacksNothing()
+	}
 	if what := p.machine.Awaits(); what == "" {
 		f.awaits.Store(nil)
 	} else if was := f.awaits.Swap(new(uncheckedError(what))); was == nil || was.Error() != what {

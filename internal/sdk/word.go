@@ -50,7 +50,7 @@ func (p *Participant) takeWord(ctx context.Context) (uint64, error) {
 		p.logger.Warn(fmt.Sprintf("%s=%d is ignored, since no refusal of this service on this store has named it. Unset it", generationVariable, word))
 		return 0, nil
 	}
-	return word.Generation(), p.raise(ctx, p.tenure.GenerationMark(word.Generation()))
+	return word.Generation(), p.tellOfWord(ctx, word)
 }
 
 // offerWord returns the end of a sentence that says how to start the store in a generation. It is the same at every refusal.

@@ -6,8 +6,8 @@
 
 **Cause.** Only a generation's word made the indexes leap, and a new cluster asks for none.
 
-**Fix.** They leap as the store is marked for its new cluster. To leap earlier, when the setting is read, would let a move that is then refused use up the ranges of the store's own cluster. By reading, two copies that join two different clusters still get the same range, since neither can know of the other.
+**Fix.** They leap as the store is marked for its new cluster. To leap earlier, when the setting is read, would let a move that is then refused use up the ranges of the store's own cluster. Two copies that join two clusters cannot know of each other, so each leap ends at one of four billion random places. A position in one copy passes for one in the other with a chance of about one in nine million for each million entries.
 
-**Test.** `TestALedgersConsumerSkipsNothingAfterABackupJoinsANewCluster` (`cmd/keelwright`).
+**Test.** `TestALedgersConsumerSkipsNothingAfterABackupJoinsANewCluster` (`cmd/keelwright`), and `TestAPositionInOneCopySkipsNothingInAnother`.
 
 **Cost.** After any move the indexes need more than 53 bits.

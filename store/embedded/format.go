@@ -26,7 +26,7 @@ const (
 	recordAbort    = 'A' // part
 	recordVeto     = 'V' // part
 	recordRegister = 'G' // part, register
-	recordForget   = 'F' // epoch
+	recordForget   = 'F' // epoch: a floor, or a note of numbering.go
 )
 
 // keptRow is set in the mode of a claim whose key is not the service's, but one of those in kept.go.
@@ -44,7 +44,8 @@ const (
 	keyFloor      = 'o' // series(8)          → number(4)
 	keyRaised     = 'm' // age(8) series(8)   → the number(4) to which the floor rose at that age
 	keyLedger     = 'l' // last index(8)      → first index(8), then part and text for each entry
-	keyGap        = 'n' // last index(8)      → first index(8) of some that the ledger has passed over
+	keyGap        = 'n' // last index(8)      → first index(8) of some that the ledger has passed over, and how many(8) of those had entries
+	keyUnchecked  = 'u' //                    → index(8); see numbering.go
 	keyCheckpoint = 'c' //                    → version(1), last log index(8), last ledger index(8)
 )
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/sdk"
 )
 
 // The store's identity is a row of a service whose name no real one can have.
@@ -13,6 +14,7 @@ const identityService, identityKey = "\x00store", "identity"
 // Identity implements [keelwright.Store].
 func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 	keelwright.CountFailovers(ctx, func() uint64 { return 0 }) // it cannot go back while it is open
+	sdk.FollowVerdicts(ctx, verdicts{db})
 	value, err := db.Get(identityService, identityKey)
 	if value == nil && err == nil {
 		err = db.Update(ctx, identityService, func(tx *Tx) (err error) {

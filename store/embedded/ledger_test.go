@@ -3,13 +3,13 @@ package embedded
 import (
 	"errors"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // A consumer that uses the ledger as an outbox trims each entry once it has sent it.
@@ -45,41 +45,106 @@ func TestDrainingTheLedgerTakesLittleMemory(t *testing.T) {
 	}
 }
 
+func record(t *testing.T, db *DB, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		check(t, db.Update(t.Context(), "yard", func(tx *Tx) error { tx.Record([]byte(text)); return nil }))
+	}
+}
+
+// consume reads one entry at a time, as a consumer that keeps its position does.
+func consume(t *testing.T, db *DB, position uint64) (texts string) {
+	t.Helper()
+	for rest := entries(t, db, position); len(rest) > 0; rest = entries(t, db, rest[0].Index+1) {
+		texts += string(rest[0].Data)
+	}
+	return texts
+}
+
 func TestAGenerationKeepsItsIndexesThroughACrash(t *testing.T) {
 	for _, flushed := range []bool{false, true} {
-		fs, ctx := vfs.NewCrashableMem(), t.Context()
-		db, record := open(t, fs, nil), func(tx *Tx) error { tx.Record([]byte("booked")); return nil }
-		check(t, errors.Join(db.Update(ctx, "yard", record), db.Forget(ctx, []keelwright.Epoch{{Series: generationSeries, Number: 1}}), db.Update(ctx, "yard", record), db.Sync(ctx)))
+		fs := vfs.NewCrashableMem()
+		db := open(t, fs, nil)
+		verdicts{db}.LacksNothing()
+		record(t, db, "a")
+		verdicts{db}.LossAccepted(1)
+		record(t, db, "b")
+		leapt := entries(t, db, 1)[1].Index
 		if flushed {
 			check(t, db.flush())
 		}
 		db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)
-		var indexes []uint64
-		for e, err := range db.Ledger(1) {
-			check(t, err)
-			indexes = append(indexes, e.Index)
-		}
-		if err := db.TrimLedger(3); len(indexes) != 2 || indexes[1] != 1<<generationShift+1 || !errors.Is(err, ErrLedgerLost) {
-			t.Errorf("the indexes are %v, and a position between them gives %v", indexes, err)
+		all := entries(t, db, 1)
+		if err := db.TrimLedger(3); len(all) != 2 || all[1].Index != leapt || leapt>>rankShift != 1 || !errors.Is(err, ErrLedgerLost) {
+			t.Errorf("the entries are %v, of which the last was at %d, and a position between them gives %v", all, leapt, err)
 		}
 	}
 }
 
+// servedBackup returns the files of a store that was served, and had one entry.
+func servedBackup(t *testing.T) *vfs.MemFS {
+	fs := vfs.NewCrashableMem()
+	db := open(t, fs, nil)
+	check(t, db.Forget(t.Context(), []keelwright.Epoch{{Series: 1, Number: 1}}))
+	verdicts{db}.LacksNothing()
+	record(t, db, "a")
+	return fs.CrashClone(vfs.CrashCloneCfg{})
+}
+
 // The consumer has read three entries, and the store has been restored to one. Its program makes updates before it serves.
 func TestAConsumerSkipsNoUpdateFromBeforeTheLossWasAccepted(t *testing.T) {
-	story := func(t *testing.T, updates int) {
-		db := open(t, vfs.NewCrashableMem(), nil)
-		for range 1 + updates {
-			check(t, db.Update(t.Context(), "yard", func(tx *Tx) error { tx.Record([]byte("booked")); return nil }))
+	for _, flushed := range []bool{false, true} {
+		fs := servedBackup(t)
+		db := open(t, fs, nil)
+		restart := func() {
+			if check(t, db.Sync(t.Context())); flushed {
+				check(t, db.flush())
+			}
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			db = open(t, fs, nil)
 		}
-		check(t, db.Forget(t.Context(), []keelwright.Epoch{{Series: generationSeries, Number: 1}}))
-		if err := db.TrimLedger(4); !errors.Is(err, ErrLedgerLost) {
+		record(t, db, "b", "c")
+		check(t, db.TrimLedger(4)) // which nothing can refuse yet
+		restart()
+		record(t, db, "d")
+		verdicts{db}.LossAccepted(1)
+		record(t, db, "e")
+		restart()
+		if err := db.TrimLedger(4); !errors.Is(err, ErrLedgerLost) || !strings.HasSuffix(err.Error(), "go on from 2") {
+			t.Errorf("TrimLedger = %v", err)
+		}
+		if got := consume(t, db, 2); got != "bcde" {
+			t.Errorf("from the end of the backup, the consumer gets %q", got)
+		}
+	}
+}
+
+func TestAStoreThatLacksNothingGoesOnCounting(t *testing.T) {
+	db := open(t, servedBackup(t), nil)
+	record(t, db, "b")
+	verdicts{db}.LacksNothing()
+	record(t, db, "c")
+	if last := entries(t, db, 1)[2].Index; last != 3 {
+		t.Errorf("the third entry has the index %d", last)
+	}
+	if check(t, db.TrimLedger(4)); consume(t, db, 1) != "" {
+		t.Error("the entries were not trimmed")
+	}
+}
+
+// Each has joined another cluster, so neither can know of the other.
+func TestAPositionInOneCopySkipsNothingInAnother(t *testing.T) {
+	backup := servedBackup(t)
+	var copies [2]*DB
+	for i := range copies {
+		copies[i] = open(t, backup.CrashClone(vfs.CrashCloneCfg{}), nil)
+		verdicts{copies[i]}.LossAccepted(1)
+		record(t, copies[i], "b", "c")
+	}
+	for i, db := range copies {
+		position := entries(t, copies[1-i], 2)[0].Index + 1
+		if err := db.TrimLedger(position); !errors.Is(err, ErrLedgerLost) || !strings.HasSuffix(err.Error(), "go on from 2") {
 			t.Errorf("TrimLedger = %v", err)
 		}
 	}
-	t.Run("control", func(t *testing.T) { story(t, 0) })
-	t.Run("as many as were lost", func(t *testing.T) {
-		knownbug.Fails(t, "part-1102")
-		story(t, 2)
-	})
 }

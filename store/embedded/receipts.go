@@ -17,9 +17,6 @@ func (db *DB) raiseFloor(floor keelwright.Epoch) bool {
 		return false
 	}
 	db.pending.set(raisedKey(db.age.row.count, floor.Series), binary.BigEndian.AppendUint32(nil, floor.Number))
-	if floor.Series == generationSeries {
-		db.ledger.beginGeneration(floor.Number, db.pending)
-	}
 	return true
 }
 

@@ -3,7 +3,6 @@ package identity
 import (
 	"fmt"
 	"hash/fnv"
-	"math"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -46,11 +45,11 @@ func DrawnMark(cluster string, services []string, generation uint64, drawn uint3
 	return NamedMark(fmt.Sprint("the digits of ", uint64(NewWord(generation, 0).Mark(cluster, services).Series)), drawn)
 }
 
-// GenerationMark tells a store itself that a loss has been accepted. Generations begin afresh in each cluster that it joins,
-// so the mark counts those too. A move begins generation 0, since it accepts whatever the store has lost.
-func (t Tenure) GenerationMark(generation uint64) protocol.Epoch {
+// Rank orders the losses that have been accepted for a store. Generations begin afresh in each cluster that it joins,
+// so it counts those too. A move begins generation 0, since it accepts whatever the store has lost.
+func (t Tenure) Rank(generation uint64) uint64 {
 	const perCluster = 1 << 12
-	return NamedMark("the generation", uint32(min(uint64(t.Marks()[0].Number-1)*perCluster+generation, math.MaxInt32)))
+	return uint64(t.Marks()[0].Number-1)*perCluster + generation
 }
 
 // ShardsMark is [Word.Mark] for a process that serves its store as a shard.

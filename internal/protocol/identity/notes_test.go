@@ -2,12 +2,12 @@ package identity
 
 import "testing"
 
-// An embedded store's ledger leaps ahead only if this mark rises.
+// An embedded store's ledger leaps past what was lost only if the rank rises.
 func TestTheFirstWordAfterAMoveRaisesTheStoresGeneration(t *testing.T) {
-	before := Tenure{Cluster: "old", Joined: 1, Ours: 1}.GenerationMark(5)
+	before := Tenure{Cluster: "old", Joined: 1, Ours: 1}.Rank(5)
 	for _, moved := range []Tenure{{Cluster: "new", Joined: 1}, {Cluster: "new", Joined: 2, Ours: 2}} {
-		if after := moved.GenerationMark(1); after.Series != before.Series || after.Number <= before.Number {
-			t.Errorf("the mark was %v, and with %+v it is %v", before, moved, after)
+		if after := moved.Rank(1); after <= before {
+			t.Errorf("the rank was %v, and with %+v it is %v", before, moved, after)
 		}
 	}
 }
