@@ -20,9 +20,19 @@ func (c *Client) askAllShards(ctx context.Context, r Result, questions []sdk.Que
 		return nil
 	}
 	got := c.conn.Ask(ctx, r.ID, questions, r.Values)
+	for _, q := range questions {
+		if shard.Service(q.Service) != q.Service && !slices.Contains(got.Silent, q.Service) {
+			if err := c.conn.CheckHeirs(ctx, protocol.IDFromBytes(r.ID), q.Service); err != nil {
+				got.Silent, got.Err = append(got.Silent, q.Service), err
+			}
+		}
+	}
 	for _, service := range got.Sharded {
 		is := func(name string) bool { return name == service }
 		names, err := c.shardsThatTookPart(ctx, r.ID, service, !slices.ContainsFunc(got.Silent, is))
+		for i := 0; i < len(names) && err == nil; i++ {
+			err = c.conn.CheckHeirs(ctx, protocol.IDFromBytes(r.ID), names[i])
+		}
 		if err == nil && slices.Equal(names, []string{service}) {
 			continue
 		}

@@ -45,7 +45,7 @@ const otherSettings = "\n## Environment variables\n\n" +
 	"| `KEELWRIGHT_CLIENT_PROFILE`, `KEELWRIGHT_SERVICE_PROFILE` | The same, for a process that is both. The Go SDK looks at these first. |\n" +
 	"| `KEELWRIGHT_STORE_GENERATION` | Lets a service's store [take the place of another, or be served after a restore](../guides/restoring.md). |\n" +
 	"| `KEELWRIGHT_STORE_MOVE` | Lets a store [move to another cluster](../guides/restoring.md#moving-a-store-to-another-cluster). |\n" +
-	"| `KEELWRIGHT_SHARDED` | Set to 1, it makes a service the first of [several shards](../guides/shards.md). |\n" +
+	"| `KEELWRIGHT_SHARDED` | Set to 1, it makes a service the first of [several shards](../guides/shards.md). `never` lets a new store serve a whole service [beside a stray shard](../guides/shards.md#restoring-a-shard). |\n" +
 	"| `KEELWRIGHT_POSTGRES` | The database of `keelwright agent`, if it is given no `--postgres`. |\n" +
 	"\nThe options of the SDK and of each store are in their Go documentation, as in `go doc ./store/postgres Option`.\n"
 

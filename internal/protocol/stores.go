@@ -72,6 +72,7 @@ type (
 	Bound struct {
 		Version uint32 // of the answer, within its session
 		Binding
+		SecondShard string // of one of the services, if another store has that name
 	}
 
 	// Bindings is a record of the log, and is how acceptors pass on the bindings that are confirmed.

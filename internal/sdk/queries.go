@@ -126,8 +126,14 @@ func (h *Host) answerApplied(q *steps.Query) {
 			err = ErrForgotten
 		}
 	}
+	if err == nil && !q.Fresh {
+		err = h.checkKept(ctx, q)
+	}
 	route := h.queries.End(q)
 	switch {
+	case err == errMovedAndLost:
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: q.Part.Service, Reason: err.Error()}))
+		return
 	case errors.Is(err, ErrLost):
 		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
 			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or it had none in this transaction"}}

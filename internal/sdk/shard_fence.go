@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,9 @@ import (
 )
 
 const shardedVariable = "KEELWRIGHT_SHARDED"
+
+// neverSharded is that setting for a service whose second shard was started by mistake.
+const neverSharded = "never"
 
 // A sharding is what a participant has if it is a shard. See package shard for the rules.
 type sharding struct {
@@ -29,7 +33,8 @@ type sharding struct {
 	risen chan struct{} // wakes keepSlots when the tenure changes
 	kept  atomic.Bool   // once that has made its first round
 
-	wasWhole atomic.Bool // if its store had no slots when it started
+	stamp    atomic.Uint32 // see shard_losses.go
+	wasWhole atomic.Bool   // if its store had no slots when it started
 
 	unfenced unfencedParts
 	guarding lockingChange
@@ -50,6 +55,9 @@ type sharedSlot struct {
 // newSharding returns nil for a service that is not a shard.
 func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
 	since, err := givenOrSet(cfg.ShardedSince, shardedVariable)
+	if os.Getenv(shardedVariable) == neverSharded {
+		err = nil
+	}
 	if err != nil || since == 0 && !slices.ContainsFunc(names, func(name string) bool { return shard.Service(name) != name }) {
 		return nil, err
 	}
@@ -114,6 +122,9 @@ func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID,
 		return 0, fmt.Errorf("setting up its slots: %w", err)
 	}
 	_, err := s.table(ctx)
+	if err == nil {
+		err = p.renewStamp(ctx)
+	}
 	if err == nil && p.isMovingIn() { // this cluster cannot know whether the store has gone back, and counts its generations afresh
 		err = s.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) { return shard.Doubted, r.Phase.Owned() })
 	}
@@ -141,6 +152,11 @@ func (p *Participant) checkWhole(ctx context.Context) error {
 		return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the name and the %s that it had", ErrWrongStore, shardedVariable)
 	}
 	return err
+}
+
+func (p *Participant) onSplit(secondShard string) {
+	p.stopForWrongStore(fmt.Errorf("%[1]w: %[2]q exists, so this store cannot be the whole service: start it with the %[3]s that the first shard had. "+
+		"If no slot has ever been moved, set %[3]s=%[4]s instead", ErrWrongStore, secondShard, shardedVariable, neverSharded))
 }
 
 // undoSplit comes after the participant has stopped. If it was never admitted, its store need not become a shard.

@@ -51,6 +51,12 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 		if err := s.unfenced.shutOut(h.p); err != nil {
 			return nil, err
 		}
+	case shard.Keep:
+		if o.Move == shard.Emptied {
+			if err := h.p.noteEmptied(ctx, o.More); err != nil {
+				return nil, err
+			}
+		}
 	case shard.Export:
 		if o.Offset == 0 {
 			use.page, err = s.change(ctx, tx, o)
@@ -98,6 +104,8 @@ func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (resu
 		result, err = noteCopied(ctx, tx, o.Range, was, records)
 	case shard.Take:
 		result, err = checkCopy(ctx, tx, o)
+	case shard.Settle:
+		result = []byte{1} // by which the command knows that the records will say which slots were emptied
 	case shard.Drop:
 		var stale []uint64
 		for i := 0; i < len(records) && !o.Discard; i++ {

@@ -78,7 +78,7 @@ func (k *slotKeeper) round(ctx context.Context) error {
 		return err
 	}
 	// A migration may add or rebuild a table at any time. The store gives up long before this wait ends.
-	return errors.Join(err, k.guardRows(k.p, time.Minute))
+	return errors.Join(err, k.p.renewStamp(ctx), k.guardRows(k.p, time.Minute))
 }
 
 // rewrite gives records other phases, outside any transaction. One that has changed since it was read is left alone.

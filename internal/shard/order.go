@@ -26,7 +26,7 @@ const (
 	Drop                  // delete the rows from the cursor in Data on
 	Reopen                // give a move up
 	Settle                // after a restore: say who the owner is
-	Keep                  // after a restore: end any copy, and call no leftover stale, since the owner may have lost its rows
+	Keep                  // after a restore: end any copy, and call no leftover stale, since the owner may have lost its rows. It has, if Move is Emptied
 )
 
 // Emptied stands for the name of a move in a slot that a repair has opened without its rows, until the operator has been told.
@@ -50,7 +50,7 @@ type Head struct {
 	Owner          uint16 // for the same
 	Tenure         uint64 // for Settle: the store's, as read before the other shards were asked
 	Offset         uint32 // for Export
-	More           bool   // for Import: further pieces follow
+	More           bool   // for Import: further pieces follow. For Keep: the shard has been told of this loss before
 	Discard        bool   // for Drop: the operator's word that rows may go which have no known copy
 }
 

@@ -44,6 +44,20 @@ func (s Survey) Emptied() (Task, bool) {
 	})
 }
 
+// Reminders returns a task for each shard that has given away a slot which was emptied later. A restore may have made it forget that.
+func (s Survey) Reminders() (tasks []Task) {
+	entries := make([]Entry, len(s))
+	for shard, t := range s {
+		for slot := Slot(1); slot <= Slots; slot++ {
+			if e := t.Entries[slot]; e.Phase == Absent && e.Generation > 0 && latestOf(s.entries(slot, entries)).Generation >= onceEmptied {
+				tasks = append(tasks, Task{shard, Head{Op: Keep, Range: Range{slot, slot}, Move: Emptied, More: true}})
+				break
+			}
+		}
+	}
+	return tasks
+}
+
 // Tidying returns the order that clears away what a move has left of one slot in one store, or the zero Head.
 func Tidying(e Entry) Head {
 	switch {

@@ -87,3 +87,29 @@ func (t *Table) Count(is func(Entry) bool) (n int) {
 func (t *Table) Any(slots Range, is func(Entry) bool) bool {
 	return slices.ContainsFunc(t.Entries[slots.First:slots.Last+1], is)
 }
+
+// Moves rises whenever the shard gains or gives up a slot.
+func (t *Table) Moves() (n uint32) {
+	for _, e := range t.Entries {
+		n += uint32(e.Generation % onceEmptied)
+	}
+	return n
+}
+
+// Orphan follows each slot that a shard has given away, and returns the first whose heir has no record of getting it.
+// table returns nil for a shard that does not answer.
+func Orphan(giver int, table func(shard int) *Table) (_ Slot, heir int) {
+	for slot := Slot(1); slot <= Slots; slot++ {
+		for t := table(giver); t != nil && t.Entries[slot].Generation > 0 && !t.Entries[slot].Phase.Owned(); {
+			given := t.Entries[slot]
+			if t = table(int(given.Owner)); t == nil || t.Entries[slot].Generation > given.Generation {
+				continue
+			}
+			if got := t.Entries[slot]; got.Generation < given.Generation && (got.Phase != Receiving || given.Phase != Leftover) {
+				return slot, int(given.Owner)
+			}
+			break
+		}
+	}
+	return None, 0
+}

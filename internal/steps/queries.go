@@ -24,6 +24,7 @@ type Query struct {
 	Client string
 	Kind   Kind
 	Part   protocol.Part // of an Await or a Fetch
+	Fresh  bool          // it comes from the very call that has committed the part
 
 	tag   uint64
 	route Route
@@ -63,7 +64,7 @@ func (qs *Queries) Start(now protocol.Time, key Key, r Request, route Route) *Qu
 	if qs.perClient[key.Client] >= maxQueriesPerClient {
 		return nil
 	}
-	q := &Query{Client: key.Client, Kind: r.Kind, tag: route.Tag, route: route, began: now}
+	q := &Query{Client: key.Client, Kind: r.Kind, Fresh: r.First, tag: route.Tag, route: route, began: now}
 	if r.Kind != Check {
 		q.Part = protocol.Part{ID: protocol.IDFromBytes([protocol.IDBytes]byte(r.Data)), Service: key.Service}
 	}

@@ -1,11 +1,15 @@
 # ops-2008. A restored first shard without `KEELWRIGHT_SHARDED` serves as the whole service
 
-**Open.** The search of the operator's tools found it. The way that it showed is closed.
+**Fixed.** The search of the operator's tools found it.
 
-**How it showed.** A backup from before the first move was started with the generation that its error named, and without the setting.
+**How it showed.** A backup from before the first move was started with the generation that its error named, and without the setting. An empty store did the same.
 
 **Cause.** A higher generation replaces the acceptors' record of the split, and the store's own records showed no move.
 
-**What is left.** A generation that was named to a shard's process now works only in one. A store that is never given the setting, and is empty or disputed, is still named a generation of its own. The acceptors would have to refuse a whole service while its later shards exist.
+**Fix.** A generation that was named to a shard's process works only in one. That left a store which was never given the setting. So the acceptors' answer to a claim now says whether the service has a second shard, and a process without the setting then takes no name that its store does not have already. It is named no generation either. That needs upgraded acceptors.
 
-**Test.** `TestAShardsGenerationDoesNotMakeAWholeServiceOfItsBackup` (`verify/e2e/shards`). `TestAnEmptyStoreDoesNotReplaceAFirstShardAsAWholeService` shows the rest.
+The acceptors cannot see whether a slot has moved. `KEELWRIGHT_SHARDED=never` is the way out if a second shard was started by mistake.
+
+**Tests.** `TestAShardsGenerationDoesNotMakeAWholeServiceOfItsBackup`, `TestAnEmptyStoreDoesNotReplaceAFirstShardAsAWholeService` and `TestAStrayShardKeepsNoWholeServiceFromItsName` (`verify/e2e/shards`), and the planted bug `whole-beside-a-shard`.
+
+**Cost.** None. The answer uses a field that earlier releases pass over.

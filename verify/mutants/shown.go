@@ -24,6 +24,9 @@ var shownBugs = []bug{
 	{"vetoed-doubt-forgotten", "A part that the store may have lost is forgotten once it has been vetoed for long.", []edit{
 		{protocol, " && !p.doubts(s) {", " {"},
 	}},
+	{"whole-beside-a-shard", "A store takes the name of a service that has been split, and serves every key.", []edit{
+		{protocol, "SecondShard: bd.secondShard(s)}", "}"},
+	}},
 	{"earlier-generation-covers", "A process from before an operator's word covers a later commit.", []edit{
 		{protocol, "return m.Generation > generation && m.State >= protocol.Serving", "return false"},
 	}},

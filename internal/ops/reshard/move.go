@@ -150,7 +150,11 @@ func (m *Mover) commit(ctx context.Context, n int, op shard.Op, head shard.Head,
 
 func (m *Mover) order(ctx context.Context, n int, op shard.Op, head shard.Head, data []byte) ([]byte, error) {
 	head.Op = op
-	return keelwright.Step(shard.With(ctx, shard.Control), m.name(n), shard.Order{Head: head, Data: data}.Encode())
+	step := m.Step
+	if step == nil {
+		step = keelwright.Step
+	}
+	return step(shard.With(ctx, shard.Control), m.name(n), shard.Order{Head: head, Data: data}.Encode())
 }
 
 func (m *Mover) transact(ctx context.Context, f func(context.Context) error) error {

@@ -31,6 +31,9 @@ type Mover struct {
 	Service string
 	Discard bool                             // is the operator's word that rows may be deleted which have no known copy
 	Report  func(format string, args ...any) // is told of progress, a line at a time
+
+	// Step, if not nil, takes the place of [keelwright.Step], so that a test can answer as another release would.
+	Step func(ctx context.Context, service string, payload []byte) ([]byte, error)
 }
 
 // A final error is one that waiting will not mend.
@@ -168,11 +171,19 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 					"To give them up, start %[1]s in a new generation, as docs/guides/restoring.md says of a store that is not refused. Then run this again", m.name(d.Server), d.Slot, m.name(d.Latest))}
 			}
 			if task, has = s.Tidy(); !has {
+				for _, reminder := range s.Reminders() {
+					if err := m.keep(ctx, reminder.Shard, reminder.Head); err != nil {
+						return false, err
+					}
+				}
 				m.Report("every slot of %s has one owner", m.Service)
 				return true, nil
 			}
 		}
 		task.Tenure = tenures[task.Shard].Tenure
+		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return e.Generation < task.Generation }) {
+			return false, m.empty(ctx, task)
+		}
 		if err := m.carryOut(ctx, task); err != nil || task.Op != shard.Settle {
 			return false, err
 		}
@@ -186,12 +197,38 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 	})
 }
 
+// empty opens slots without their rows, but only at a shard whose records will say so.
+func (m *Mover) empty(ctx context.Context, task shard.Task) error {
+	return m.transact(ctx, func(ctx context.Context) error {
+		result, err := m.order(ctx, task.Shard, shard.Settle, task.Head, nil)
+		if err == nil && len(result) == 0 {
+			return m.tooOld(task.Shard, task.Range)
+		}
+		return err
+	})
+}
+
+// keep tells a shard that another has lost some slots. Only a release that does not know that order turns it down.
+func (m *Mover) keep(ctx context.Context, n int, head shard.Head) error {
+	_, err := m.commit(ctx, n, shard.Keep, head, nil)
+	if overtaken(err) {
+		return m.tooOld(n, head.Range)
+	}
+	return err
+}
+
+func (m *Mover) tooOld(n int, slots shard.Range) error {
+	return final{fmt.Errorf("%v have lost rows, and %s runs an earlier release, which can keep no record of that: upgrade every shard, and run this again", slots, m.name(n))}
+}
+
 // tellEmptied names slots that were opened without their rows. Their records say so until it has, so no failure hides them.
 func (m *Mover) tellEmptied(ctx context.Context, s shard.Survey, task shard.Task) error {
 	m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without some or all of their rows and keys", m.name(task.Shard), task.Range)
 	for n, t := range s {
-		if t.Any(task.Range, func(e shard.Entry) bool { return e.Phase == shard.Leftover }) {
-			if _, err := m.commit(ctx, n, shard.Keep, task.Head, nil); err != nil {
+		if t.Any(task.Range, func(e shard.Entry) bool {
+			return e.Phase == shard.Leftover || e.Phase == shard.Absent && e.Generation > 0
+		}) {
+			if err := m.keep(ctx, n, task.Head); err != nil {
 				return err
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/dev/word"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -206,7 +205,6 @@ func TestAwaitDoesNotCallAChangeLostThatMayHaveMoved(t *testing.T) {
 }
 
 func TestAwaitDoesNotConfirmAChangeThatItsNewOwnerHasLost(t *testing.T) {
-	knownbug.Fails(t, "shard-1011")
 	if awaitAfterARestore(t, 1) == nil {
 		t.Error("Await has confirmed a change that is in no shard")
 	}
@@ -246,7 +244,6 @@ func TestAShardsGenerationDoesNotMakeAWholeServiceOfItsBackup(t *testing.T) {
 }
 
 func TestAnEmptyStoreDoesNotReplaceAFirstShardAsAWholeService(t *testing.T) {
-	knownbug.Fails(t, "ops-2008")
 	b := newBank(t, newEmbedded).split(2)
 	b.moveOnce()
 	check(b.served[0].Close())

@@ -1,0 +1,124 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package sdk
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// A move carries a part's rows, and leaves its receipt behind. If the new owner loses them, the receipt must not confirm them.
+// A receipt names no slot, so a repair tells each former owner of an emptied slot, which then confirms only the parts that it can
+// show to be later than the move. From then on it stamps each with its [shard.Table.Moves].
+
+var errMovedAndLost = errors.New("it applied the part, but slots that it may have given away since have been emptied by a restore. " +
+	"It cannot tell whether the changes were in those, so look at the key's owner before you make them again")
+
+// emptiedMark says that a slot has been emptied which the shard gave away in its first so many moves.
+func emptiedMark(moves uint32) protocol.Epoch { return identity.NamedMark("emptied slots", moves) }
+
+func stampKey(part protocol.Part) ClaimKey {
+	id := part.ID.Bytes()
+	return claimKey('m', part.Service, string(id[:]))
+}
+
+// noteEmptied takes a repair's news. A reminder counts only if the store has forgotten.
+func (p *Participant) noteEmptied(ctx context.Context, reminder bool) error {
+	if told, err := p.hasMark(ctx, emptiedMark(1)); told && reminder || err != nil {
+		return err
+	}
+	t, err := p.sharding.table(ctx)
+	if err != nil {
+		return err
+	}
+	p.sharding.stamp.Store(t.Moves())
+	return p.raise(ctx, emptiedMark(t.Moves()))
+}
+
+// renewStamp finds what another replica, or an earlier process, has been told. A stamp that is too low only withholds a confirmation.
+func (p *Participant) renewStamp(ctx context.Context) error {
+	if told, err := p.hasMark(ctx, emptiedMark(1)); !told {
+		return err
+	}
+	t, err := p.sharding.table(ctx)
+	if err == nil {
+		p.sharding.stamp.Store(t.Moves())
+	}
+	return err
+}
+
+// stampNow returns nil if a part needs none.
+func (s *sharding) stampNow() []byte {
+	if s == nil || s.stamp.Load() == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint32(nil, s.stamp.Load())
+}
+
+// checkKept follows the finding of a part's receipt.
+func (h *Host) checkKept(ctx context.Context, q *steps.Query) error {
+	if h.p.sharding.stampNow() == nil {
+		return nil
+	}
+	stamp, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
+		return h.store.Claim(ctx, work, stampKey(q.Part), nil)
+	})
+	if err != nil {
+		return err
+	}
+	var moves uint32
+	if len(stamp.Value) == 4 {
+		moves = binary.BigEndian.Uint32(stamp.Value)
+	}
+	if lost, err := h.p.hasMark(ctx, emptiedMark(moves+1)); !lost {
+		return err
+	}
+	return errMovedAndLost
+}
+
+const (
+	// heirsAge is far less than a restore takes.
+	heirsAge = time.Second
+	// heirsWait keeps a shard that hangs from holding up the callers who await their own commits at the others.
+	heirsWait = 250 * time.Millisecond
+)
+
+// CheckHeirs is for the time between a restore and its repair. It fails if a slot that a shard has given away has no owner.
+// A shard that does not answer may well have its slots.
+func (c *Client) CheckHeirs(ctx context.Context, id protocol.ID, name string) error {
+	maxAge := time.Duration(0)
+	if c.WasToldCommitted(id) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, heirsWait)
+		defer cancel()
+		maxAge = heirsAge
+	}
+	service, giver := shard.Split(name)
+	// Tables that were not read at one moment can make a move look like a loss, but not that of the same slot again and again.
+	var last shard.Slot
+	for same := 0; ; maxAge = 0 {
+		tables := map[int]*shard.Table{}
+		slot, heir := shard.Orphan(giver, func(n int) *shard.Table {
+			if _, asked := tables[n]; !asked {
+				tables[n], _ = c.read(c.Routes.of(service), service, n, maxAge).wait(ctx)
+			}
+			return tables[n]
+		})
+		if slot == shard.None {
+			return nil
+		} else if slot != last {
+			last, same = slot, 0
+		} else if same++; same == 2 {
+			return fmt.Errorf("%s has lost slots that it got from %s, and nobody can tell whether the changes were in those: "+
+				"run `keelwright shard repair`", shard.Name(service, heir), name)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package shards
+
+import (
+	"context"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+func TestAFormerOwnerConfirmsOnlyWhatCannotHaveBeenLostWithItsHeir(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	commit := func(deposit string) keelwright.ID {
+		c := b.dial("desk")
+		return must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(deposit)) }))
+	}
+	await := func(id keelwright.ID) error {
+		_, err := b.dial("audit").Await(b.ctx(), id, service)
+		return err
+	}
+	moved := commit(customerAt(shard.Slots) + "/moved")
+	b.moveOnce()
+	check(await(moved))
+	untold := b.exchange(0, b.branches[0].(embeddedBranch).dir, 0)
+	b.exchange(1, t.TempDir(), 1)
+	b.wantError(await(moved), "keelwright shard repair")
+
+	m := b.mover()
+	m.Discard = true
+	check(m.Repair(b.ctx(), 2))
+	b.wantError(await(moved), "cannot tell")
+	check(await(commit(customerAt(1) + "/repaired")))
+	b.restart(0)
+	b.wantError(await(moved), "cannot tell")
+	check(await(commit(customerAt(1) + "/restarted")))
+
+	b.exchange(0, untold, 2)
+	check(m.Repair(b.ctx(), 2))
+	b.wantError(await(moved), "cannot tell")
+}
+
+// A shard of 9d016a19 gives no result for a Settle.
+func TestARepairEmptiesNoSlotAtAShardThatWouldNotSaySo(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	b.moveOnce()
+	b.exchange(1, t.TempDir(), 1)
+	m := b.mover()
+	m.Step = func(ctx context.Context, name string, order []byte) ([]byte, error) {
+		_, err := keelwright.Step(ctx, name, order)
+		return nil, err
+	}
+	b.wantError(m.Repair(b.ctx(), 2), "upgrade every shard")
+	if b.survey()[1].Entries[shard.Slots].Phase.Owned() {
+		t.Error("the slot is served without its rows")
+	}
+	check(b.mover().Repair(b.ctx(), 2))
+}
