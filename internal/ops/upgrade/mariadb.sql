@@ -9,4 +9,6 @@ CREATE TABLE IF NOT EXISTS keelwright_clock (id TINYINT PRIMARY KEY, micros BIGI
 ALTER TABLE keelwright_fence MODIFY part VARBINARY(100) NOT NULL, ADD IF NOT EXISTS vetoed BOOL NOT NULL DEFAULT FALSE,
 	ADD IF NOT EXISTS roster BLOB, ADD IF NOT EXISTS xid VARBINARY(64);
 ALTER TABLE keelwright_register MODIFY part VARBINARY(100) NOT NULL;
-ALTER TABLE keelwright_work MODIFY part VARBINARY(100) NOT NULL, ADD IF NOT EXISTS roster BLOB
+ALTER TABLE keelwright_work MODIFY part VARBINARY(100) NOT NULL, ADD IF NOT EXISTS roster BLOB;
+-- A replica that was left running leaves the stamp to this default, and so can save no record in the earlier form.
+ALTER TABLE keelwright_claim ALTER stamp SET DEFAULT (~0 + LENGTH(value) * LENGTH('the store has been upgraded, and this replica has not'))

@@ -26,5 +26,8 @@ CREATE TABLE IF NOT EXISTS keelwright_claim (k bytea PRIMARY KEY, value bytea NO
 CREATE INDEX IF NOT EXISTS keelwright_claim_stamp ON keelwright_claim (stamp);
 CREATE TABLE IF NOT EXISTS keelwright_clock (micros) AS SELECT 0::bigint;
 
+-- A replica that was left running leaves the stamp to this default, and so can save no record in the earlier form.
+ALTER TABLE keelwright_claim ALTER stamp SET DEFAULT 'the store has been upgraded, and this replica has not'::text::bigint;
+
 ALTER TABLE keelwright_format REPLICA IDENTITY FULL; -- or a publication would forbid this
 UPDATE keelwright_format SET version = 4;

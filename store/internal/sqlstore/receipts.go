@@ -45,7 +45,7 @@ func ReceiptRows(parts []keelwright.Part) map[keelwright.ClaimKey][]byte {
 
 // InsertReceipts is [ReceiptRows] as a statement for PostgreSQL. It takes the table of claims, and a query for a column named part.
 func InsertReceipts(claims, parts string) string {
-	return fmt.Sprintf(`INSERT INTO %s (k, value) SELECT epoch || substr(sha256(receipts), 1, %d) || '`+rowSuffix+`'::bytea, receipts FROM (
+	return fmt.Sprintf(`INSERT INTO %s (k, value, stamp) SELECT epoch || substr(sha256(receipts), 1, %d) || '`+rowSuffix+`'::bytea, receipts, NULL FROM (
 			SELECT substr(part, 1, %d) AS epoch, string_agg(substr(sha256(part), 1, %d), '') AS receipts FROM (%s) AS parts GROUP BY 1
 		) AS epochs ON CONFLICT DO NOTHING`, claims, rowHashBytes, epochBytes, receiptBytes, parts)
 }

@@ -4,10 +4,10 @@ package upgrade
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	tables "github.com/keelwright/keelwright/internal/ops/upgrade"
 )
 
@@ -17,9 +17,6 @@ func TestAnOldReplicaLeavesNoUnreadableKeyInAnUpgradedStore(t *testing.T) {
 	t.Parallel()
 	for name, late := range map[string]bool{"control, it writes before the upgrade": false, "it writes afterwards": true} {
 		t.Run(name, func(t *testing.T) {
-			if late {
-				knownbug.Fails(t, "open-15")
-			}
 			server, err := localdb.New(localdb.Postgres)
 			must(t, err)
 			defer server.Close()
@@ -51,5 +48,28 @@ func TestAnOldReplicaLeavesNoUnreadableKeyInAnUpgradedStore(t *testing.T) {
 				t.Errorf("the record %x was upgraded to %x, and its copy is %x", record, want, got)
 			}
 		})
+	}
+}
+
+func TestAnOldReplicaSavesNoKeyInAnUpgradedMariaDBStore(t *testing.T) {
+	t.Parallel()
+	server, err := localdb.New(localdb.MariaDB)
+	must(t, err)
+	defer server.Close()
+	must(t, server.Create("mariadb"))
+	f := &fleet{T: t, servers: map[string]localdb.Address{"mariadb": server.Address}}
+	f.script("mariadb", strings.Split(strings.TrimSuffix(unpack(t, "df0bf7a").read("drained/mariadb.sql"), ";\n"), ";\n")...)
+	db, err := server.Open("mariadb")
+	must(t, err)
+	defer db.Close()
+	save := func(key string) error {
+		_, err := db.Exec(`INSERT IGNORE INTO keelwright_claim (k, value) VALUES (?, ?)`, key, "a record")
+		return err
+	}
+	must(t, save("early"))
+	_, err = tables.MariaDB(t.Context(), db)
+	must(t, err)
+	if err := save("late"); err == nil || !strings.Contains(err.Error(), "has been upgraded") {
+		t.Errorf("the old replica's statement gave %v", err)
 	}
 }
