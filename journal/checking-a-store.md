@@ -36,4 +36,4 @@ None of this was timed. The figures follow from the code.
 ## The checks
 
 `verify/model/marks` has a model of two groups, which fails if one group lets work begin, or if an unchecked group is answered. It restates the rule, and does not call the participant.
-The simulator now judges every moment at which a store that lost a commit may begin work. Neither has two credentials on one store, and neither has a rule for the dropping of marks. Those have stories and planted bugs.
+The simulator now judges every moment at which a store that lost a commit may begin work. Two more models have two services in one store, and the dropping of marks; the second calls the acceptors' own `Trim`. The simulator has no two credentials on one store.

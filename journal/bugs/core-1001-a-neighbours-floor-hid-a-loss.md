@@ -10,6 +10,6 @@
 
 We rejected holding the floor until the neighbour returns, since one that stays down would stop the other's pruning for good. To refuse both services would let one's credential stop the other. Floors for each service would change every store's format and contract.
 
-**Tests.** `TestAnotherServicesFloorHidesNoLoss` on the embedded store, `TestNoFloorPassesAnotherServicesLossUntilThatIsNoted`, and the planted bug `floor-hides-a-neighbours-loss`.
+**Tests.** `TestAnotherServicesFloorHidesNoLoss` on the embedded store, `TestNoFloorPassesAnotherServicesLossUntilThatIsNoted`, the model `TestNoServicesFloorHidesItsNeighboursLoss`, a conformance case for the calls that the fix makes of every store, and the planted bug `floor-hides-a-neighbours-loss`.
 
 **Cost.** Nothing while both run. After one has died, the other confirms its last commits.

@@ -58,6 +58,25 @@ var cases = []testCase{
 			t.crash()
 		}
 	}},
+	{"one service can look for another's commits, and its note of a loss outlasts its floor", func(t *trial) {
+		const notes = 0xffff<<48 | 2 // a series of marks
+		kept, lost := part(1, 4, 1, "vessel"), part(1, 4, 2, "vessel")
+		t.prepare(kept, "a")
+		t.commit(kept)
+		t.prepare(keelwright.Part{Tx: lost.Tx, Service: "yard"}, "a")
+		t.commit(keelwright.Part{Tx: lost.Tx, Service: "yard"})
+		t.confirm(kept, nil)
+		t.confirm(lost, keelwright.ErrLost)
+		t.confirm(part(notes, 0, 0, "yard"), keelwright.ErrLost)
+		t.forget(notes, 1)
+		t.sync()
+		t.forget(1, 6)
+		t.crash()
+		t.confirm(kept, nil)
+		if err := t.store.Confirm(t.Context(), part(notes, 0, 0, "vessel")); !errors.Is(err, keelwright.ErrForgotten) {
+			t.must(err)
+		}
+	}},
 	{"the first identity is kept, with no sync", func(t *trial) {
 		t.wantIdentity(someIdentity)
 		t.crash()

@@ -60,3 +60,23 @@ func TestNoStoreWorksWithoutTheCommitsOfEitherGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestNoServicesFloorHidesItsNeighboursLoss(t *testing.T) {
+	if err := (Neighbours{}).Check(); err != nil {
+		t.Error(err)
+	}
+	for _, weakened := range []Neighbours{{FloorUnchecked: true}, {LossUnnoted: true}, {CheckedOnlyOnce: true}} {
+		if err := weakened.Check(); err == nil || !strings.Contains(err.Error(), "hides a loss") {
+			t.Errorf("with %+v the model found %v", weakened, err)
+		}
+	}
+}
+
+func TestOnlyALaterMarkRemovesAMark(t *testing.T) {
+	if err := (Trims{}).Check(); err != nil {
+		t.Error(err)
+	}
+	if err := (Trims{ByArrival: true}).Check(); err == nil || !strings.Contains(err.Error(), "latest mark is dropped") {
+		t.Errorf("with marks dropped by their arrival, the model found %v", err)
+	}
+}
