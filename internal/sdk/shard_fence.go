@@ -141,6 +141,7 @@ func (p *Participant) checkWhole(ctx context.Context) error {
 		return nil
 	}
 	records, err := p.cfg.Shards.ReadSlots(ctx)
+	p.spareNeighbours(records)
 	var r shard.Record
 	var hadAny, lacksAny bool // a start under a later shard's name leaves records, but gives it no slot
 	for _, b := range records {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // unfencedParts stands in for the drain of parts that a replica from before the split has prepared, or still may. Those share
@@ -56,6 +58,46 @@ func (u *unfencedParts) shutOutLocked(p *Participant) error {
 		u.shut, u.listed = err == nil, false
 	}
 	return err
+}
+
+// splitMark tells a store's other services that it is a shard, at less cost than a reading of its slots.
+var splitMark = identity.NamedMark("a shard", 1)
+
+// neighbourInterval is how often a service looks whether another has made their store a shard.
+const neighbourInterval = 5 * time.Second
+
+// watchForNeighbour runs until that has happened, or its context ends.
+func (p *Participant) watchForNeighbour(ctx context.Context) {
+	for _, shared := p.cfg.Shards.(shard.SharedStore); shared; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(neighbourInterval):
+		}
+		_ = p.guard(func() error { // a store that fails is reported by the reviews
+			if split, err := p.hasMark(ctx, splitMark); !split {
+				return err
+			}
+			records, err := p.cfg.Shards.ReadSlots(ctx)
+			p.spareNeighbours(records)
+			shared = len(records) == 0
+			return err
+		})
+	}
+}
+
+// spareNeighbours keeps our services from being shut out with the replicas of the one whose slots these are.
+func (p *Participant) spareNeighbours(records [][]byte) {
+	store, shared := p.cfg.Shards.(shard.SharedStore)
+	if !shared || len(records) == 0 {
+		return
+	}
+	r, err := shard.DecodeRecord(records[0])
+	for _, service := range p.profile.Identity.Services {
+		if _, isHolder := r.HolderIn(service); err == nil && !isHolder {
+			store.SpareNeighbour(service)
+		}
+	}
 }
 
 // guardWait is long enough for an order to see that the guard is there, as it usually is.

@@ -31,6 +31,7 @@ type slotKeeper struct {
 // keepSlots runs until its context ends. It never stops looking, since a restored part that commits late can open a slot in an old tenure.
 func (p *Participant) keepSlots(ctx context.Context) {
 	if p.sharding == nil {
+		p.watchForNeighbour(ctx)
 		return
 	}
 	for k := (slotKeeper{sharding: p.sharding, p: p}); ; {

@@ -18,6 +18,12 @@ type Store interface {
 	ShutOutReplicas(ctx context.Context) error
 }
 
+// A SharedStore is a [Store] whose ShutOutReplicas would also stop its other services.
+type SharedStore interface {
+	// SpareNeighbour lets this process hold a service's parts all the same. The store is a shard of another.
+	SpareNeighbour(service string)
+}
+
 // A DirectStore is a [Store] that only one process can open, and that also fences what its program does outside transactions.
 type DirectStore interface {
 	// ServeSlots names the process that has begun to serve it.

@@ -53,7 +53,7 @@ func (db *DB) slotOf(key string) shard.Slot {
 
 // InitSlots is for [keelwright.Serve].
 func (db *DB) InitSlots(ctx context.Context, name string, record []byte) error {
-	db.isShard.Store(true)
+	db.servedAs.Store(&name)
 	if records, err := db.ReadSlots(ctx); err != nil {
 		return err
 	} else if len(records) > 0 {
@@ -135,7 +135,7 @@ func (db *DB) ForgetSlots(ctx context.Context, initial []byte) error {
 	if err := db.SwapSlots(ctx, shard.Range{First: 1, Last: shard.Slots}, initial, nil); err != nil {
 		return err
 	}
-	db.isShard.Store(false)
+	db.servedAs.Store(nil)
 	return nil
 }
 

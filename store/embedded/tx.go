@@ -131,7 +131,7 @@ func (tx *Tx) with(key string, m mode, f func(*claim) error) error {
 	if tx.ctx == nil {
 		return errTxOver
 	}
-	if tx.local || tx.db.isShard.Load() && !tx.update {
+	if name := tx.db.servedAs.Load(); tx.local || name != nil && *name == tx.part.Service && !tx.update {
 		if err := tx.checkSlot(key); err != nil {
 			return err
 		}

@@ -54,6 +54,9 @@ func (s *Store) InitSlots(ctx context.Context, _ string, record []byte) error {
 	return slotStatements.Init(ctx, s.outcomes, record)
 }
 
+// SpareNeighbour is for [keelwright.Serve].
+func (s *Store) SpareNeighbour(service string) { s.neighbours.Add(service) }
+
 // ReadSlots is for [keelwright.Serve].
 func (s *Store) ReadSlots(ctx context.Context) ([][]byte, error) {
 	return slotStatements.Read(ctx, s.outcomes)
@@ -69,8 +72,8 @@ func (s *Store) SwapSlots(ctx context.Context, slots shard.Range, old, record []
 const shutOut = `ALTER TABLE keelwright_fence ALTER vetoed SET DEFAULT (~0 + LENGTH(part) * LENGTH('` + sqlwork.ShutOut + `'))`
 
 // unvetoed is that column's value in a part's fence row.
-func (s *Store) unvetoed() string {
-	if s.isShard.Load() {
+func (s *Store) unvetoed(service string) string {
+	if s.isShard.Load() || s.neighbours.Has(service) {
 		return "FALSE"
 	}
 	return "DEFAULT"

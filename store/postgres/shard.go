@@ -47,6 +47,9 @@ func (s *Store) InitSlots(ctx context.Context, _ string, record []byte) error {
 	return s.outsideWork(func(db sqlwork.Querier) error { return slotStatements.Init(ctx, db, record) })
 }
 
+// SpareNeighbour is for [keelwright.Serve].
+func (s *Store) SpareNeighbour(service string) { s.neighbours.Add(service) }
+
 // ReadSlots is for [keelwright.Serve].
 func (s *Store) ReadSlots(ctx context.Context) (records [][]byte, err error) {
 	err = s.outsideWork(func(db sqlwork.Querier) (err error) {

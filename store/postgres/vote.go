@@ -64,8 +64,8 @@ type workSQL struct{ open, openOwn, check, exchange, recheck string }
 const savedAccess = "keelwright.access"
 
 // openingSQL differs at a shard; see [sqlwork.ShutOut].
-func (s *Store) openingSQL() *workSQL {
-	if s.isShard.Load() {
+func (s *Store) openingSQL(service string) *workSQL {
+	if s.isShard.Load() || s.neighbours.Has(service) {
 		return &s.shardSQL
 	}
 	return &s.workSQL

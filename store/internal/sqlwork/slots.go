@@ -13,6 +13,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -251,4 +252,16 @@ func (t SlotTx) PutRows(ctx context.Context, slots shard.Range, rows []shard.Row
 		return keelwright.Decline("the rows from %.60q on did not read back as they were given, so the function that writes a row is wrong", rows[0].Key)
 	}
 	return err
+}
+
+// Neighbours is the services that share a store with another's shard. They give a value too; see [ShutOut].
+type Neighbours struct{ names sync.Map }
+
+// Add is for [shard.SharedStore].
+func (n *Neighbours) Add(service string) { n.names.Store(service, true) }
+
+// Has reports whether a service is one.
+func (n *Neighbours) Has(service string) bool {
+	_, has := n.names.Load(service)
+	return has
 }

@@ -28,10 +28,7 @@ func TestAMoveLeavesAnotherServiceInTheSameStoreWorking(t *testing.T) {
 		}
 	}
 	t.Run("before the first", func(t *testing.T) { story(t, false) })
-	t.Run("after it", func(t *testing.T) {
-		knownbug.Fails(t, "ops-2005")
-		story(t, true)
-	})
+	t.Run("after it", func(t *testing.T) { story(t, true) })
 }
 
 func TestAKeysEventsKeepTheirOrderAcrossAMove(t *testing.T) {
