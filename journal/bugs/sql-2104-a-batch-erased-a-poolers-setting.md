@@ -1,17 +1,20 @@
 # sql-2104. A batch erased a pooled session's own custom settings
 
-**Open.** The case that was shown is fixed, and a narrower one is left. The fix of [sql-1019](sql-1019-a-setting-reached-other-parts.md) caused it.
+**Fixed.** The fix of [sql-1019](sql-1019-a-setting-reached-other-parts.md) caused it.
 
 **Found by** the search that tried to break the SQL stores' fixes.
 
 **How it showed.** PgBouncer's `connect_query` set a tenant. Parts, and the pooler's other clients, committed rows with none.
 
-**Cause.** `RESET ALL` followed each part, and only the custom settings that some routine made were put back.
+**Cause.** `RESET ALL` followed each part, and the server cannot list the custom settings that would have to be put back.
 
-**Fix.** Settings are put back by name. A setting matters only if something reads it, so the names include those that any routine, statement or stored expression reads.
+**Fix.** Settings are put back by name, for each name that any routine, statement or stored expression makes or reads. That is not enough where names are built, or where a setting is privileged.
+The rule for those is that `RESET ALL` runs only in a session in which nobody else can have made a setting: the server's process is the one that the store was told of, and the database has no login trigger. In any other session the part fails, before its vote where that can be foreseen, and says what to change.
 
-**What is left.** If a routine or a `Custom` reads a name that it builds, the store still uses `RESET ALL`. So it does in the cases of [sql-2202](sql-2202-a-setting-with-a-built-name-reached-other-parts.md) and [sql-2203](sql-2203-a-privileged-setting-stopped-a-commit.md). A session's custom setting whose name no code spells is then lost, since nothing tells it from a part's. Put it on the role or the database.
+- The first fix kept `RESET ALL` for those cases in every session, and so only narrowed the bug.
+- To refuse every database that has a routine which builds a name would stop services that never call it. So a routine counts only if a trigger, a stored expression or a `Custom` may lead to it.
+- A transaction for each part would end its local settings, but not those that it makes for the session.
 
-**Test.** `TestTheSessionKeepsItsOwnSettingsWhenAPartsAreUndone` (`store/postgres/reserve`) has a case for each. The second is expected to fail.
+**Tests.** `TestTheSessionKeepsItsOwnSettingsWhenAPartsAreUndone`, `TestBehindAPoolerNoPartRunsWhoseSettingsCouldNotBeUndone` and `TestAPrivilegedSettingErasesNoneThatALoginHasMade` (`store/postgres/reserve`).
 
-**Cost.** Where parts go one by one, each batch reads all the code, and each part lists the server's settings.
+**Cost.** Where parts go one by one, each batch reads all the code, and each part lists the server's settings. Behind a pooler or a login trigger, two kinds of SQL that `9d016a19` ran are refused. If such code first appears after a vote, the outcome waits until it is changed.

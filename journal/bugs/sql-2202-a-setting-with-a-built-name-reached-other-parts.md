@@ -8,8 +8,8 @@
 
 **Cause.** The store looked for a built name only in text, and the server keeps such a body as a tree.
 
-**Fix.** It looks in those trees too, and then uses `RESET ALL`. A default, a view or the like that reads a built name counts if some code also sets one.
+**Fix.** It looks in those trees too, and then uses `RESET ALL`. So it does if a default, a view or the like reads a built name.
 
 **Test.** `TestAPartsSettingReachesNoOtherPart` (`store/postgres/reserve`).
 
-**Cost.** What is left of [sql-2104](sql-2104-a-batch-erased-a-poolers-setting.md) applies to those databases too. If only a default or the like reads the name, dynamic SQL that hides the word `SET` is still missed.
+**Cost.** Behind a pooler, [such parts are refused](sql-2104-a-batch-erased-a-poolers-setting.md).

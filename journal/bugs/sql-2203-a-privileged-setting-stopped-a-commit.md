@@ -12,4 +12,4 @@
 
 **Test.** `TestAPrivilegedSettingNeitherStopsACommitNorReachesAnother` (`store/postgres/reserve`).
 
-**Cost.** What is left of [sql-2104](sql-2104-a-batch-erased-a-poolers-setting.md) applies to such a batch too.
+**Cost.** Behind a pooler, [such a part is refused](sql-2104-a-batch-erased-a-poolers-setting.md).

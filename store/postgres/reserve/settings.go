@@ -2,7 +2,10 @@ package reserve
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -11,8 +14,10 @@ import (
 
 // MakesSetting matches text that calls set_config, or has a statement that begins with SET or RESET, perhaps in a string.
 func (templateData) MakesSetting() string {
-	return `set_config|update\s+(pg_catalog\.)?pg_settings|(^|[;'$]|\W"|\m(begin|then|else|loop)\M)(\s|--[^\n]*\n|/\*([^*]|\*+[^*/])*\*+/)*(re)?set\M`
+	return `set_config|update\s+(pg_catalog\.)?pg_settings|` + statementStart + `(re)?set\M`
 }
+
+const statementStart = `(^|[;'$]|\W"|\m(begin|then|else|loop)\M)(\s|--[^\n]*\n|/\*([^*]|\*+[^*/])*\*+/)*`
 
 // NamesSetting matches what may be the name of a custom setting: after SET, or as a whole string.
 func (templateData) NamesSetting() string {
@@ -26,7 +31,7 @@ func (templateData) ReadsBuiltName() string {
 
 // SetsBuiltName matches text that makes a setting, and does not spell its name.
 func (templateData) SetsBuiltName() string {
-	return `set_config\s*\((?!\s*'+[\w.]+'+\s*(::\w+\s*)?,)|\mset\s+((local|session)\s+)?[\w."]*[%'$]`
+	return `set_config\s*\((?!\s*'+[\w.]+'+\s*(::\w+\s*)?,)|` + statementStart + `set\M\s*((local|session)\s+)?[\w."]*([%'$]|"\.|\.")`
 }
 
 // StoresBuiltRead matches a stored call of current_setting whose name is no constant.
@@ -56,6 +61,23 @@ func anyExpressionSets(ctx context.Context, conn *pgx.Conn) (sets bool, err erro
 	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM (`+templateData{}.StoredExpressions()+`) AS code (tree) WHERE tree ~ $1)`,
 		templateData{}.StoresSetting()).Scan(&sets)
 	return sets, err
+}
+
+const builtNames = "the application's SQL both makes and reads settings by names that it builds, and behind a pooler or a login trigger " +
+	"the store cannot tell a part's from the session's: spell the names out in each set_config and SET, or in each current_setting, or connect with neither"
+
+// BuiltNames is [builtNames].
+func (templateData) BuiltNames() string { return builtNames }
+
+// checkSettings gives at once the refusal that parts would get.
+func (p *program) checkSettings(ctx context.Context, conn *pgx.Conn) error {
+	var refuses bool
+	err := conn.QueryRow(ctx, fmt.Sprintf(`SELECT CASE WHEN %s.keelwright_may_set_%s($2, $3) THEN 'keelwright.refuses' = ANY ((%[1]s.keelwright_settings_%[2]s($1))[:][1:1]) ELSE false END`,
+		p.schema, p.hash), fmt.Sprint(conn.PgConn().PID()), slices.Collect(maps.Keys(p.named)), p.expressionSets).Scan(&refuses)
+	if refuses {
+		return errors.New(builtNames)
+	}
+	return err
 }
 
 // CallsRoutines is a condition that holds if the table has row security, or a default or a check that calls set_config or a routine of the application's.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
@@ -71,10 +70,7 @@ func aPartsSettingReachesNoOtherPart(t *testing.T, dialect *sqltest.Dialect) {
 // A pooler, too, makes its client's settings with SET. No text in the database names those, and none here names the region.
 func TestTheSessionKeepsItsOwnSettingsWhenAPartsAreUndone(t *testing.T) {
 	t.Run("routines spell what they read", func(t *testing.T) { theSessionKeepsItsOwnSettings(t, `'app.other'`) })
-	t.Run("one builds a name", func(t *testing.T) {
-		knownbug.Fails(t, "sql-2104")
-		theSessionKeepsItsOwnSettings(t, `$1`)
-	})
+	t.Run("one builds a name", func(t *testing.T) { theSessionKeepsItsOwnSettings(t, `$1`) })
 }
 
 func theSessionKeepsItsOwnSettings(t *testing.T, name string) {
@@ -109,4 +105,63 @@ func TestAPrivilegedSettingNeitherStopsACommitNorReachesAnother(t *testing.T) {
 			h.wantNumber(`SELECT count(*) FROM entries WHERE seen <> '`+value+`'`, 3)
 		})
 	}
+}
+
+// The ticket's default reads a name that it builds. Each case has a routine that makes one too.
+func TestBehindAPoolerNoPartRunsWhoseSettingsCouldNotBeUndone(t *testing.T) {
+	const put = `CREATE FUNCTION put(k text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.' || k, 'alice', true) $$;`
+	trigger := func(body string) string {
+		return `CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + body + `; RETURN NULL; END $$;
+			CREATE TRIGGER sign AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION sign()`
+	}
+	dialect := dialect.Apart(t)
+	for name, c := range map[string]struct {
+		migration string
+		refused   bool
+	}{
+		"nothing calls it":      {put + trigger(`NULL`), false},
+		"a trigger calls it":    {put + trigger(`PERFORM PUT('clerk')`), true},
+		"dynamic SQL may":       {put + trigger(`EXECUTE 'SELECT pu' || 't(''clerk'')'`), true},
+		"a default leads to it": {put + `CREATE FUNCTION sign() RETURNS text RETURN put('clerk'); ALTER TABLE tickets ADD signed text DEFAULT sign()`, true},
+		"a SET that is built":   {trigger(`EXECUTE concat_ws(' ', 'SET', 'app.' || 'clerk = alice')`), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &harbor{Database: dialect.Database(t), t: t}
+			h.Do(`CREATE TABLE tickets (id int, clerk text DEFAULT current_setting('app.' || 'clerk', true))`)
+			defer h.Do(`DROP SCHEMA ` + h.Name() + ` CASCADE`)
+			pooler := newPooler(t, h.DSN)
+			t.Cleanup(func() { h.ok(pooler.Close()) })
+			h.DSN = pooler.DSN()
+			h.serve(func(hold *reserve.Hold, id string) {
+				if hold.Lock(id); id != "" {
+					ticket(hold, id)
+				}
+			}, tickets)
+			h.Do(c.migration)
+			votes := h.together(func() error { return h.send(1, "1") }, func() error { return h.send(2, "") })
+			h.ok(votes[1]) // it runs no code
+			if opening := reserve.Migrate(t.Context(), h.DSN, tickets); c.refused {
+				h.want(votes[0], errFailed, "spell the names out")
+				h.want(opening, errFailed, "spell the names out")
+			} else {
+				h.ok(votes[0], opening, h.commit(1))
+			}
+		})
+	}
+}
+
+func TestAPrivilegedSettingErasesNoneThatALoginHasMade(t *testing.T) {
+	h := &harbor{Database: dialect.OfVersion(t, "18").Database(t), t: t}
+	const quietly = `CREATE OR REPLACE FUNCTION enter() RETURNS void LANGUAGE plpgsql SECURITY DEFINER %s AS $$ BEGIN %s; INSERT INTO entries DEFAULT VALUES; END $$`
+	h.Do(`CREATE ROLE clerk LOGIN`, `GRANT ALL ON SCHEMA `+h.Name()+` TO clerk`, fmt.Sprintf(quietly, ``, `SET LOCAL log_min_error_statement = fatal`),
+		`CREATE TABLE entries (region text DEFAULT current_setting('app.' || 'region'));
+		CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.' || 'region', 'north', false); END $$;
+		CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()`)
+	h.DSN += "&user=clerk"
+	enter := &reserve.Custom{Name: "enter", Confirm: `SELECT enter()`}
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Run(enter) }, enter)
+	h.want(h.send(1, ""), errFailed, "SET clause")
+	h.Do(fmt.Sprintf(quietly, `SET log_min_error_statement = fatal`, `NULL`)) // as the error advises
+	h.ok(h.send(2, ""), h.commit(2), h.send(3, ""), h.commit(3))
+	h.wantNumber(`SELECT count(*) FROM entries WHERE region = 'north'`, 2)
 }
