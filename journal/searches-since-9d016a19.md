@@ -22,7 +22,7 @@ Most of the other finds in fixes were cases that a fix had missed. Every search 
 
 Leads that nobody has followed:
 
-- `keelwright.moving` may let an application's trigger pass a shard's guard, and two MySQL users that start together may drop each other's triggers.
+- Two MySQL users that start together may drop each other's triggers.
 - A proxy may hide a restart of a service that keeps its own records from its agent.
 - Services and clients may keep a revoked acceptor's layout, as the commands do (guard-2106).
 - A SQLAlchemy listener with `named=True` may choose a tenant unseen.

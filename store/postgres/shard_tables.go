@@ -52,6 +52,7 @@ END
 $$`, shard.Slots, sqlwork.SlotPrefix, shard.Drained, sqlwork.Moving, shard.Open, shard.Closed, sqlwork.NotOurs)
 
 // moving is a setting of our own. It is on in a move's work, whose many rows would take the guard longer than a lease.
+// The application's triggers may write any row, so they are guarded even there.
 const moving = "keelwright.moving"
 
 const findUnguarded = `SELECT count(*), to_regprocedure(quote_ident(current_schema()) || '.keelwright_slot_guard()') IS NOT NULL,
@@ -82,7 +83,7 @@ func (s *Store) GuardRows(ctx context.Context) error {
 		}
 		// Its lock waits for every transaction that has written to the table.
 		alter.Queue(`CREATE OR REPLACE TRIGGER keelwright_slot_guard AFTER INSERT OR UPDATE OR DELETE ON ` + table + ` FOR EACH ROW
-			WHEN (current_setting('` + moving + `', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION keelwright_slot_guard()`)
+			WHEN (current_setting('` + moving + `', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION keelwright_slot_guard()`)
 		switch err := s.durably(ctx, &alter); {
 		case sqlState(err) == noPrivilege:
 			return keelwright.Decline("it cannot guard %s until %s has TRIGGER on that table, and CREATE on the schema %s", table, s.user, s.schema)

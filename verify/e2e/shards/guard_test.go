@@ -117,6 +117,20 @@ func (b sqlBranch) dropGuard() {
 	}
 }
 
+// A move's own writes skip PostgreSQL's guard. The total here belongs to a slot that stays.
+func TestATriggerThatAMoveSetsOffWritesNoRowOfAnotherShard(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	deposit, target := customerAt(shard.Slots)+"/1", b.branches[1].(sqlBranch).db
+	b.deposit(b.dial("desk"), deposit)
+	must(target.Exec(`CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO deposits VALUES ('total', 1, 1); RETURN NULL; END $$;
+		CREATE TRIGGER add_up AFTER INSERT ON deposits FOR EACH ROW WHEN (NEW.slot > 1) EXECUTE FUNCTION add_up()`))
+	b.wantError(b.mover().Spread(b.ctx(), 2), "belongs to another shard")
+	must(target.Exec(`DROP TRIGGER add_up ON deposits`))
+	b.moveOnce()
+	check(b.mover().Repair(b.ctx(), 2)) // which deletes the source's rows
+	b.audit(deposit)
+}
+
 func TestNoSlotMovesWithoutAGuard(t *testing.T) {
 	b := newBank(t, onServer(localdb.Postgres)).split(2)
 	must(b.branches[0].(sqlBranch).db.Exec(`DROP FUNCTION keelwright_slot`))
