@@ -41,6 +41,8 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 	case shard.Close:
 		if err := s.unfenced.drain(ctx, h.p); err != nil {
 			return nil, err
+		} else if err := awaitEvents(ctx, tx); err != nil { // so that the slots stay open while the relay is behind
+			return nil, err
 		}
 		fallthrough
 	case shard.Receive:
@@ -95,7 +97,9 @@ func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (resu
 	case shard.Receive:
 		err = checkEmpty(ctx, tx, o.Range)
 	case shard.Drain:
-		err = tx.Drain(ctx, o.Range)
+		if err = tx.Drain(ctx, o.Range); err == nil {
+			err = awaitEvents(ctx, tx) // only now can the slots have no more
+		}
 	case shard.Export:
 		result, err = exportPage(ctx, tx, o)
 	case shard.Import:
@@ -122,6 +126,13 @@ func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (resu
 		saved[i] = r.Encode()
 	}
 	return result, tx.Put(ctx, o.Range, saved)
+}
+
+func awaitEvents(ctx context.Context, tx shard.Tx) error {
+	if outbox, has := tx.(shard.Outbox); has {
+		return outbox.AwaitEvents(ctx)
+	}
+	return nil
 }
 
 // noteCopied lets the rows of new leftovers be deleted for as long as they stay as they are. Either they are a copy themselves,

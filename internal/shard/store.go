@@ -1,6 +1,9 @@
 package shard
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // A Store can be a shard.
 type Store interface {
@@ -46,6 +49,16 @@ type Row struct{ Key, Value []byte }
 
 // A Work is the work of a [Store].
 type Work interface{ Slots() Tx }
+
+// An Outbox is a [Tx] of a store that may have events to publish. Each shard publishes its own,
+// so a slot must not move before its events have gone, or the next owner's could pass them.
+type Outbox interface {
+	// AwaitEvents waits for those that have been committed. It soon declines with [ErrUnpublished].
+	AwaitEvents(ctx context.Context) error
+}
+
+// ErrUnpublished means that a move must wait for the outbox's relay.
+var ErrUnpublished = errors.New("keelwright_outbox has events that must be published before a slot moves; if this lasts, see that a relay is running, and read its log")
 
 // A Tx is a local transaction of a [Store]. Its methods are called one at a time, as Claim is, and wait only briefly
 // before they report a conflict. If one fails, the work is discarded.

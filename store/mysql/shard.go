@@ -32,8 +32,9 @@ type SlotRow struct{ Key, Value []byte }
 func WithSlotCopier(c SlotCopier) Option { return func(s *settings) { s.copier = c } }
 
 var (
-	_ shard.Store = (*Store)(nil)
-	_ shard.Work  = (*work)(nil)
+	_ shard.Store  = (*Store)(nil)
+	_ shard.Work   = (*work)(nil)
+	_ shard.Outbox = (*slotTx)(nil)
 )
 
 var slotStatements = sqlwork.SlotStatements{
@@ -46,6 +47,9 @@ var slotStatements = sqlwork.SlotStatements{
 	Put:       `INSERT INTO keelwright_claim VALUES %s ON DUPLICATE KEY UPDATE value = VALUES(value), stamp = VALUES(stamp)`,
 	LockRows:  `SELECT '', COUNT(*) FROM %s LIMIT 1 FOR UPDATE`,
 	Latest:    `SELECT STRAIGHT_JOIN %s LOCK IN SHARE MODE`, // since a held part may have lost its lock on the row that it refers to
+
+	FindOutbox: `SELECT '', '' FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'keelwright_outbox' LIMIT 1`,
+	IsDenied:   func(err error) bool { return number(err) == tableDenied },
 }
 
 // InitSlots is for [keelwright.Serve].

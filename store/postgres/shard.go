@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	_ shard.Store = (*Store)(nil)
-	_ shard.Work  = (*work)(nil)
+	_ shard.Store  = (*Store)(nil)
+	_ shard.Work   = (*work)(nil)
+	_ shard.Outbox = (*slotTx)(nil)
 )
 
 // PostgreSQL lets newcomers share a row ahead of a writer that waits, so a busy slot could never be closed under
@@ -30,6 +31,9 @@ var slotStatements = sqlwork.SlotStatements{
 	Put:       `INSERT INTO keelwright_claim VALUES %s ON CONFLICT (k) DO UPDATE SET value = excluded.value, stamp = excluded.stamp`,
 	LockRows:  `SELECT '', count(*)::text FROM (SELECT FROM %s FOR UPDATE) AS locked`,
 	Latest:    `SELECT %s`, // with an older snapshot, the key's action fails
+
+	FindOutbox: `SELECT '', '' WHERE to_regclass('keelwright_outbox') IS NOT NULL`,
+	IsDenied:   func(err error) bool { return sqlState(err) == noPrivilege },
 }
 
 // drainSlots replaces the rows, so that a statement which saw one open, and is only now about to lock it, finds nothing.

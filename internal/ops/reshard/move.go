@@ -162,6 +162,9 @@ func (m *Mover) transact(ctx context.Context, f func(context.Context) error) err
 	defer cancel()
 	_, err := m.Client.Run(ctx, f, keelwright.ReadYourWrites())
 	if e, ok := err.(*keelwright.AbortedError); ok && e.Cause == keelwright.CauseDeclined && !overtaken(err) {
+		if e.Reason == shard.ErrUnpublished.Error() {
+			return fmt.Errorf("%s: %w", e.Service, shard.ErrUnpublished)
+		}
 		return final{fmt.Errorf("%s refused: %s", e.Service, printable.String(e.Reason))}
 	}
 	return err

@@ -53,6 +53,9 @@ type SlotStatements struct {
 
 	LockRows string // takes what follows FROM. It locks those rows of the application's, and returns a name and a number
 	Latest   string // takes what follows SELECT. After LockRows, it sees every reference that a deletion would act on
+
+	FindOutbox string           // returns a row of two columns if there is a keelwright_outbox
+	IsDenied   func(error) bool // reports whether a privilege was lacking
 }
 
 // A Querier is a [sql.DB] or a [sql.Conn].
