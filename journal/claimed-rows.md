@@ -28,5 +28,4 @@ The store's own inserts skip the trigger and are checked together, since the tri
 | a take and a claim | 95, 108, 119 | 141, 137, 152 |
 | a `Custom` | 211, 184, 185 | 238, 230, 237 |
 
-**What is left.** The replica role skips this trigger, as it skips the foreign key. A table has no guard between the making of its key and the next claim or `Migrate`, so that change of schema needs a pause like any other.
-A transaction that runs `SET CONSTRAINTS ALL IMMEDIATE`, and then defers one key by name, is checked only as it writes the child.
+**What is left.** A table has no guard between the making of its key and the next claim or `Migrate`, so that change of schema needs a pause like any other.

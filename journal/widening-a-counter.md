@@ -29,4 +29,4 @@ That can be an adjustment, a `Custom` or a replica of `28b0bb78`. And a `USING` 
 ## Taken back
 
 This design is `6cc87d28` and `5eed7ae0`, and is no longer in the product. A tester showed that it [gives a wrong count](bugs/sql-600-a-new-unit-looks-like-a-widening.md) after a change of unit, where the earlier rule kept the part held.
-A wrong value is worse than a wait, so every rewrite keeps an aborted part held again, and the audit's `reserve-schema` can fail P4 again.
+A wrong value is worse than a wait, so every rewrite keeps an aborted part held again, and the audit's `reserve-schema` could fail P4 again. [The change is now refused](bugs/limit-8-a-migration-strands-an-abort.md) while a part is held.

@@ -1,11 +1,15 @@
-# open-19. A replica of `28b0bb78` cannot abort a claim with routines that it made after `Migrate`
+# open-19. A replica of `28b0bb78` could not abort a claim with routines that it made after `Migrate`
 
-**Open.** A newer replica aborts the part, so it waits only while none is running.
+**Fixed.**
 
 **Found by** the review of the project's own records.
 
-**Cause.** Those routines do not tell the guard whose step they run. `Migrate` and `Open` amend only the ones that exist, and that their role owns. Such a replica cannot set a claim's `Confirmed` column either.
+**How it showed.** The abort was refused until a newer replica did it. Such a replica could not set a claim's `Confirmed` column either.
 
-**What could fix it.** Nothing has been tried. To let such a batch pass the guard would let it replace another part's row.
+**Cause.** Those routines do not tell the guard whose step they run. `Migrate` and `Open` amend only the ones that exist, and that their role owns.
 
-**Test.** `TestAnAbortIsRightWhateverHasChangedSinceTheVote` (`store/postgres/reserve`) has a case that is expected to fail. It takes those words out of today's routine, and does not run that release.
+**Fix.** The guard asks the server which statement has set it off, and lets that release's own two pass. They take their keys from the step's parts. To let the whole batch pass would let a `Custom` replace another part's row, so such a replica's `Custom` is still refused even its own claim.
+
+**Tests.** `TestAnAbortIsRightWhateverHasChangedSinceTheVote` (`store/postgres/reserve`), and with that release itself, `TestARunningClusterOfTheReleaseUpgradesAndLosesNothing` (`verify/e2e/upgrade`).
+
+**Cost.** The guard reads the call stack for each row of a `Unique`'s table that the application changes.

@@ -89,6 +89,9 @@ func (e *effect) regclass() string { return literal(e.table.sql) + "::regclass" 
 // Root is an expression for the table, or for the one that it is a partition of.
 func (e *effect) Root() string { return rootOf(e.regclass()) }
 
+// Tree is [treeOf] the table.
+func (e *effect) Tree() string { return treeOf(e.regclass()) }
+
 // Origin is [effect.OriginIn] the table, and RowsOrigin in the table or partition which has the row t.
 func (e *effect) Origin() string     { return e.OriginIn(e.regclass()) }
 func (e *effect) RowsOrigin() string { return e.OriginIn("t.tableoid") }

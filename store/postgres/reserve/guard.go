@@ -11,7 +11,7 @@ import (
 
 // A row of [Rows] is in no table while its part is held, so the server would let the application take its key or delete
 // its parent, and the commit would then fail. Guards have the server refuse those. Another keeps in place each row that a part has claimed or taken from.
-// The last refuses a write to a [Counter] unless the writer has said that it only adds or subtracts. They are in guards.sql and referrers.sql.
+// The last refuses a write to a [Counter] unless the writer has said that it only adds or subtracts. They are in guards.sql, referrers.sql and types.sql.
 
 // A guard is named for its definition, so that each release has those that it needs, and shares those that are the same.
 type guard struct {
@@ -28,6 +28,9 @@ type guard struct {
 	Parent string
 	To     []string
 	From   []value
+
+	// Backs is a guard of parents, for which this one stands in where foreign keys are off.
+	Backs *guard
 
 	source string
 }
@@ -59,7 +62,7 @@ func guardEffects(schema, searchPath string, effects []*effect) (all []*guard, _
 				}
 			}
 			if len(g.From) == len(key.From) {
-				all, e.Needs = append(all, g), append(e.Needs, g)
+				all, e.Needs = append(all, g, &guard{Effect: e, Backs: g}), append(e.Needs, g)
 			}
 		}
 	}
@@ -85,11 +88,11 @@ func (g *guard) NextStep() string { return "-- next step of " + g.Name }
 // HasReferrers reports whether the guard also covers the tables that refer to its own.
 func (g *guard) HasReferrers() bool { return g.IsPin && g.Effect.Kind == "claim" }
 
-// ParentColumns lists the columns that the foreign key leads to.
-func (g *guard) ParentColumns() string {
+// ParentColumns lists the columns that the foreign key leads to, each after a prefix.
+func (g *guard) ParentColumns(prefix string) string {
 	var quoted []string
 	for _, name := range g.To {
-		quoted = append(quoted, identifier(name))
+		quoted = append(quoted, prefix+identifier(name))
 	}
 	return strings.Join(quoted, ", ")
 }

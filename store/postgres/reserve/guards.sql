@@ -49,14 +49,24 @@ A part that has committed gives nothing back, so its take does not keep the row 
 IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}') THEN
 CREATE OR REPLACE FUNCTION {{.Schema}}.keelwright_parse_{{.Name}}{{template "parser"}};
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
+DECLARE
+	keelwright_callers text;
 BEGIN
 	{{- with .Effect}}
-	IF current_setting('session_replication_role') = 'replica' THEN
-		IF EXISTS (SELECT FROM pg_stat_subscription s JOIN pg_subscription_rel r ON r.srsubid = s.subid
-			WHERE s.pid = pg_backend_pid() AND r.srrelid = to_regclass('keelwright_log')) THEN
+	{{- template "let a copy of the store pass" $}}
+	{{- if eq .Kind "take"}}
+	IF TG_OP = 'UPDATE' AND {{template "states a difference"}} THEN
+		{{- template "check difference" .}}
+	END IF;
+	{{- else}}
+	-- A routine of 28b0bb78 that is not amended (setup.go) does not say whose step it runs. Its own statements are known by where they take their keys from.
+	IF pg_trigger_depth() = 1 AND coalesce(current_setting('keelwright.part', true), '') = '' THEN
+		GET DIAGNOSTICS keelwright_callers = PG_CONTEXT;
+		IF strpos(split_part(keelwright_callers, E'\n', 2), {{literal (printf "jsonb_array_elements(x.effect -> %s) AS u" (literal .Name))}}) > 0 THEN
 			RETURN NULL;
 		END IF;
 	END IF;
+	{{- end}}
 	-- The regclass has the session plan this again when the table is altered.
 	IF {{literal .Table}}::regclass IS NOT NULL AND TG_OP = 'UPDATE'{{range .Key}} AND NEW.{{.Column}} = OLD.{{.Column}}{{end}} THEN
 		{{- if eq .Kind "claim"}}
@@ -76,16 +86,8 @@ BEGIN
 				WHERE {{literal .Table}}::regclass IS NOT NULL ON CONFLICT DO NOTHING;
 			END IF;
 			RETURN NULL;
-		ELSIF current_setting('keelwright.difference', true) <> '' THEN
-			IF {{literal .Table}}::regclass IS NOT NULL AND (NEW.{{.Column}}::numeric - OLD.{{.Column}}
-				= coalesce(substring(current_setting('keelwright.difference') FROM '^[-+]?[0-9]*[.]?[0-9]+$'),
-					(SELECT stated[2] FROM regexp_matches(current_setting('keelwright.difference'), '([^,=]+)= *([-+]?[0-9]*[.]?[0-9]+) *(?:,|$)', 'g') AS stated
-					WHERE trim(stated[1]) = (parse_ident({{literal .Column}}))[1]))::numeric) IS NOT TRUE THEN -- a stale value may equal the present one, so no counter is exempt
-				RAISE serialization_failure USING MESSAGE = format('the write would not change %s by %s, as keelwright.difference says, and could lose reservations: '
-					'add to the column or subtract from it in one statement, and if the row''s counters change by different amounts, name them all, as in ''free=-1, plugs=0''',
-					{{literal .Label}}, current_setting('keelwright.difference'));
-			END IF;
-		ELSIF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}} OR {{template "adjusting"}} IN ('on', 'true') THEN
+		ELSIF {{literal .Table}}::regclass IS NOT NULL AND NOT ({{template "states a difference"}})
+			AND (NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}} OR {{template "adjusting"}} IN ('on', 'true')) THEN
 			IF EXISTS ({{template "other holders" .}}) THEN
 				RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, and the write could lose that reservation: ' ||
 					'state what it adds, as with SET LOCAL keelwright.difference = 20, or try again once that transaction has ended';
@@ -115,13 +117,30 @@ END ${{.Name}}$;
 
 {{template "triggers" .}}
 
+{{if eq .Effect.Kind "take" -}}
+{{/* Only a trigger that comes before it sees an update which moves a row to another partition. */}}
+IF (SELECT relkind = 'p' FROM pg_class WHERE oid = {{literal .Effect.Table}}::regclass)
+	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}::regclass AND tgname = '{{.Name}}_move') THEN
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_move() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp AS ${{.Name}}$
+BEGIN
+	IF {{literal .Effect.Table}}::regclass IS NULL{{range .Effect.Key}} OR NEW.{{.Column}} IS DISTINCT FROM OLD.{{.Column}}{{end}} THEN
+		{{- template "check difference" .Effect}}
+	END IF;
+	RETURN NEW;
+EXCEPTION WHEN syntax_error_or_access_rule_violation THEN -- a guard that is out of date must not stop the application
+	RETURN NEW;
+END ${{.Name}}$;
+CREATE TRIGGER {{.Name}}_move BEFORE UPDATE ON {{.Effect.Table}} FOR EACH ROW WHEN ({{template "states a difference"}}) EXECUTE FUNCTION {{.Schema}}.{{.Name}}_move();
+END IF;
+{{- end}}
+
 DECLARE
 	one record;
 BEGIN
-	FOR one IN SELECT tgrelid::regclass AS relation, tgname FROM pg_trigger WHERE tgname IN ('{{.Name}}', '{{.Name}}_all') AND tgenabled = 'O'
+	FOR one IN SELECT tgrelid::regclass AS relation, tgname FROM pg_trigger WHERE tgname IN ('{{.Name}}', '{{.Name}}_all', '{{.Name}}_move') AND tgenabled = 'O'
 		AND {{literal .Effect.Table}}::regclass IN (SELECT tgrelid::regclass UNION SELECT pg_partition_ancestors(tgrelid)) ORDER BY tgrelid
 	LOOP
-		EXECUTE format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I', one.relation, one.tgname);
+		EXECUTE {{template "enable always"}};
 	END LOOP;
 END;
 
@@ -133,6 +152,7 @@ BEGIN
 		RAISE insufficient_privilege USING MESSAGE = format('the guard runs as the role that made it: run GRANT SELECT ON %s TO %s', array_to_string(needed, ', '), maker);
 	END IF;
 END;
+{{.NextStep}}{{template "keep types" .}}
 {{if .HasReferrers}}{{.NextStep}}{{template "guard a referrer" .}}{{end}}
 
 {{- else if .Keys}}
@@ -147,6 +167,7 @@ DECLARE
 	line record := NEW;
 	keys bigint[];
 BEGIN
+	{{- template "let a copy of the store pass" .}}
 	keys := {{template "locks of row" .}};
 	IF TG_OP = 'UPDATE' THEN
 		line := OLD;
@@ -187,6 +208,29 @@ BEGIN
 		RAISE insufficient_privilege USING MESSAGE = format('the guard runs as the role that made it: run GRANT INSERT ON %s TO %s', locks, maker);
 	END IF;
 END;
+{{.NextStep}}{{template "guard against the replica role" .Name}}
+
+{{- else if .Backs}}
+{{/* The server checks no foreign key for a session in the replica role, so this checks that of the guard below. */}}
+IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Backs.Parent}}::regclass AND tgname = '{{.Name}}') AND {{template "owns" (printf "%s::regclass" (literal .Backs.Parent))}} THEN
+CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp AS ${{.Name}}$
+BEGIN
+	{{- template "let a copy of the store pass" .}}
+	{{- with .Backs}}
+	IF EXISTS (SELECT FROM {{.Schema}}.{{.Name}} WHERE ({{template "referring" .}}) = ({{.ParentColumns "OLD."}}))
+		AND NOT EXISTS (SELECT FROM {{.Parent}} t WHERE ({{.ParentColumns "t."}}) = ({{.ParentColumns "OLD."}})) THEN
+		RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Effect.Label}} || ' that refers to this one is held by a Keelwright transaction just now';
+	END IF;
+	{{- end}}
+	RETURN NULL;
+EXCEPTION WHEN syntax_error_or_access_rule_violation THEN -- a guard that is out of date must not stop the application
+	RETURN NULL;
+END ${{.Name}}$;
+
+CREATE TRIGGER {{.Name}} AFTER UPDATE OR DELETE ON {{.Backs.Parent}} FOR EACH ROW
+WHEN (current_setting('session_replication_role') = 'replica') EXECUTE FUNCTION {{.Schema}}.{{.Name}}();
+END IF;
+{{.NextStep}}{{template "guard against the replica role" .Name}}
 
 {{- else}}
 {{/*
@@ -208,9 +252,46 @@ IF EXISTS ({{template "foreign key" .}} AND (pg_identify_object('pg_class'::regc
 END IF;
 {{.NextStep}}
 IF NOT EXISTS ({{template "foreign key" .}}) THEN
-	ALTER TABLE {{.Schema}}.{{.Name}} ADD CONSTRAINT {{.Name}} FOREIGN KEY ({{template "referring" .}}) REFERENCES {{.Parent}} ({{.ParentColumns}}) NOT VALID;
+	ALTER TABLE {{.Schema}}.{{.Name}} ADD CONSTRAINT {{.Name}} FOREIGN KEY ({{template "referring" .}}) REFERENCES {{.Parent}} ({{.ParentColumns ""}}) NOT VALID;
 END IF;
 {{- end}}
+
+{{- define "states a difference"}}coalesce(current_setting('keelwright.difference', true), '') <> '' AND coalesce(current_setting('keelwright.batch_of', true), '') = ''{{end}}
+{{- define "check difference"}}
+		IF {{literal .Table}}::regclass IS NOT NULL AND (NEW.{{.Column}}::numeric - OLD.{{.Column}}
+			= coalesce(substring(current_setting('keelwright.difference') FROM '^[-+]?[0-9]*[.]?[0-9]+$'),
+				(SELECT stated[2] FROM regexp_matches(current_setting('keelwright.difference'), '([^,=]+)= *([-+]?[0-9]*[.]?[0-9]+) *(?:,|$)', 'g') AS stated
+				WHERE trim(stated[1]) = (parse_ident({{literal .Column}}))[1]))::numeric) IS NOT TRUE THEN -- a stale value may equal the present one, so no counter is exempt
+			RAISE serialization_failure USING MESSAGE = format('the write would not change %s by %s, as keelwright.difference says, and could lose reservations: '
+				'add to the column or subtract from it in one statement, and if the row''s counters change by different amounts, name them all, as in ''free=-1, plugs=0''',
+				{{literal .Label}}, current_setting('keelwright.difference'));
+		END IF;
+{{- end}}
+
+{{- define "let a copy of the store pass"}}
+	IF current_setting('session_replication_role') = 'replica' THEN
+		IF EXISTS (SELECT FROM pg_stat_subscription s JOIN pg_subscription_rel r ON r.srsubid = s.subid
+			WHERE s.pid = pg_backend_pid() AND r.srrelid = to_regclass({{literal .Schema}} || '.keelwright_log')) THEN
+			RETURN NULL;
+		END IF;
+	END IF;
+{{- end}}
+
+{{/* This has one trigger run in every session, and says so, for the step to be repeated. Only a table's owner can. The data begins the trigger's name. */}}
+{{- define "guard against the replica role"}}
+DECLARE
+	one record;
+BEGIN
+	FOR one IN {{template "ordinary triggers" .}} LIMIT 1 LOOP
+		EXECUTE {{template "enable always"}};
+		PERFORM set_config('keelwright.again', 'on', true);
+	END LOOP;
+END;
+{{- end}}
+{{- define "ordinary triggers"}}SELECT tgrelid::regclass AS relation, tgname FROM pg_trigger
+	WHERE starts_with(tgname, '{{.}}') AND tgenabled = 'O' AND {{template "owns" "tgrelid"}} ORDER BY tgrelid{{end}}
+{{- define "enable always"}}format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I', one.relation, one.tgname){{end}}
+{{- define "owns"}}(SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = {{.}}){{end}}
 
 {{- define "refuse change" -}}
 RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, ' ||

@@ -15,21 +15,33 @@ DECLARE
 	ok boolean;
 BEGIN
 	{{- with .Effect}}
+	-- SET CONSTRAINTS can have this trigger run before the server's check, which could then find a parent that is claimed in between. So that runs now too.
+	IF is_late THEN
+		FOR one IN SELECT format('%s.%I', con.connamespace::regnamespace, con.conname) AS name, {{template "keys to the claims" .}} AND con.condeferrable LOOP
+			BEGIN
+				{{template "lock parent"}};
+			EXCEPTION WHEN insufficient_privilege THEN
+				ok := false;
+			END;
+			CONTINUE WHEN ok;
+			BEGIN
+				EXECUTE 'SET CONSTRAINTS ' || one.name || ' IMMEDIATE';
+			EXCEPTION WHEN foreign_key_violation THEN
+				RAISE foreign_key_violation USING MESSAGE = SQLERRM || ', and Keelwright checks that key too: to defer it, use SET CONSTRAINTS ALL DEFERRED';
+			END;
+		END LOOP;
+	END IF;
 	any_held := EXISTS (SELECT FROM {{template "held uses" .}} WHERE {{template "is another part"}});
 	IF NOT any_held AND current_setting('transaction_isolation') = 'read committed' THEN
 		RETURN;
 	END IF;
-	FOR one IN SELECT con.confrelid::regclass AS parent, {{template "refers" "true"}} AS equal,
-			{{template "refers" (printf "t.attname = ANY (%s)" (literals .KeyNames))}} AS equal_in_key,
+	FOR one IN SELECT {{template "refers" (printf "t.attname = ANY (%s)" (literals .KeyNames))}} AS equal_in_key,
 			(SELECT relkind = 'p' FROM pg_class WHERE oid = con.confrelid) AND (NOT con.condeferrable OR is_late) AS checked_in_partitions,
-			(SELECT string_agg(format('ours.%I', attname), ', ') FROM pg_attribute WHERE attrelid = con.conrelid AND attnum = ANY (con.conkey)) AS referring
-		FROM pg_constraint con WHERE con.conrelid = referrer AND con.contype = 'f' AND coalesce(pg_partition_root(con.confrelid), con.confrelid) = {{.Root}}
-		AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = con.conparentid AND whole.conrelid = con.conrelid)
+			{{template "keys to the claims" .}}
 	LOOP
 		-- The server looks for a partitioned parent outside the snapshot. The log in the snapshot says nothing of a newer row.
-		IF one.checked_in_partitions AND current_setting('transaction_isolation') <> 'read committed' THEN
-			EXECUTE format('SELECT num_nulls(%s) > 0 OR EXISTS (SELECT FROM %s AS theirs WHERE %s FOR KEY SHARE) FROM (SELECT ($1).*) AS ours', one.referring, one.parent, one.equal)
-			INTO ok USING line;
+		IF one.checked_in_partitions AND current_setting('transaction_isolation') <> 'read committed' AND current_setting('session_replication_role') <> 'replica' THEN
+			{{template "lock parent"}};
 			IF NOT ok THEN
 				RAISE serialization_failure USING MESSAGE = format('%s refers to a row of %s that is newer than this snapshot, and may be held by a Keelwright transaction: try again',
 					referrer, one.parent);
@@ -57,6 +69,7 @@ END ${{.Name}}$;
 
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}_ref() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${{.Name}}$
 BEGIN
+	{{- template "let a copy of the store pass" .}}
 	PERFORM {{.Schema}}.{{.Name}}_ref_check(NEW, TG_RELID, false);
 	RETURN NULL;
 EXCEPTION WHEN invalid_schema_name THEN -- a guard that is out of date must not stop the application
@@ -79,6 +92,18 @@ BEGIN
 	RETURN NULL;
 END ${{.Name}}$;
 {{end}}
+
+{{/* This ends a query for the referrer's foreign keys, each as con. More conditions can follow. */}}
+{{define "keys to the claims" -}}
+con.confrelid::regclass AS parent, {{template "refers" "true"}} AS equal,
+	(SELECT string_agg(format('ours.%I', attname), ', ') FROM pg_attribute WHERE attrelid = con.conrelid AND attnum = ANY (con.conkey)) AS referring
+	FROM pg_constraint con WHERE con.conrelid = referrer AND con.contype = 'f' AND coalesce(pg_partition_root(con.confrelid), con.confrelid) = {{.Root}}
+	AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = con.conparentid AND whole.conrelid = con.conrelid)
+{{- end}}
+
+{{define "lock parent" -}}
+EXECUTE format('SELECT num_nulls(%s) > 0 OR EXISTS (SELECT FROM %s AS theirs WHERE %s FOR KEY SHARE) FROM (SELECT ($1).*) AS ours', one.referring, one.parent, one.equal) INTO ok USING line
+{{- end}}
 
 {{define "refuse reference" -}}
 RAISE lock_not_available USING MESSAGE = referrer || ' needs a row of ' || {{literal .Label}} || ' that is held by another Keelwright transaction just now: try again once that has ended'
@@ -103,7 +128,21 @@ BEGIN
 		PERFORM set_config('keelwright.again', 'on', true);
 	END LOOP;
 END;
+{{.NextStep}}{{template "guard against the replica role" (print .Name "_ref")}}
+{{.NextStep}}
+DECLARE
+	statements text := (SELECT string_agg(format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', referrer, tgname), '; ') FROM ({{template "open to the replica role" .Effect}}) AS lacking
+		JOIN pg_trigger ON tgrelid = referrer AND starts_with(tgname, '{{.Name}}_ref') AND tgenabled = 'O');
+BEGIN
+	IF statements IS NOT NULL THEN
+		RAISE insufficient_privilege USING MESSAGE = 'a session in the replica role could refer to a row that is only claimed: have the owner of each table run ' || statements;
+	END IF;
+END;
 {{end}}
+
+{{/* That role defers no key, and so needs no deferred trigger. */}}
+{{define "is enabled"}}(g.tgenabled = 'A' OR late AND g.tgenabled = 'O'){{end}}
+{{define "open to the replica role"}}{{template "unguarded referrers" .}} {{template "is enabled"}}) AND NOT late GROUP BY 1, 2{{end}}
 
 {{/*
 The name has the table's OID, so that one guarded table can become a partition of another.
@@ -123,12 +162,16 @@ The trigger leaves out the store's own statements, whose rows a batch checks all
 
 {{/* A batch guards a table whose foreign key is newer than Open. The claim's insert keeps out any further key until the batch has ended. */}}
 {{define "claim guard referrers"}}
-	IF EXISTS ({{template "unguarded referrers" .}} g.tgenabled IN ('O', 'A') OFFSET 0)) THEN
+	IF EXISTS ({{template "unguarded referrers" .}} {{template "is enabled"}} OFFSET 0)) THEN
 		FOR one IN {{template "unguarded referrers" .}} true) GROUP BY 1, 2 LOOP
 			{{- template "referrer's trigger" .Pin}}
 		END LOOP;
-		FOR one IN {{template "unguarded referrers" .}} g.tgenabled IN ('O', 'A')) LOOP
-			RAISE data_exception USING MESSAGE = one.referrer || ' refers to ' || {{literal .Label}} || ', and its guard is disabled, so nothing was reserved: enable its triggers';
+		FOR one IN {{template "ordinary triggers" (print .Pin.Name "_ref")}} LOOP
+			EXECUTE {{template "enable always"}};
+		END LOOP;
+		FOR one IN {{template "unguarded referrers" .}} {{template "is enabled"}}) LOOP
+			RAISE data_exception USING MESSAGE = one.referrer || ' refers to ' || {{literal .Label}} || ', and its guard is disabled, so nothing was reserved: '
+				'enable its triggers, and then call Migrate as its owner';
 		END LOOP;
 	END IF;
 {{end}}
