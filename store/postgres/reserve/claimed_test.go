@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,7 @@ func TestTheApplicationNeitherChangesNorRefersToAClaimedRow(t *testing.T) {
 		"the replica role":      {``, `SET LOCAL session_replication_role = replica; UPDATE quays SET n = 8 WHERE id = %d`},
 		"a child that cascades": {feeTable, addFee},
 		"a child that stays":    {`CREATE TABLE fees (quay bigint REFERENCES quays)`, addFee},
+		"a replica's child":     {feeTable, `SET LOCAL session_replication_role = replica;` + addFee},
 		"a child that moves":    {feeTable + `; INSERT INTO fees VALUES (NULL)`, `UPDATE fees SET quay = %d`},
 		"a partitioned child":   {feeTable + ` PARTITION BY LIST (quay); CREATE TABLE rest PARTITION OF fees DEFAULT`, addFee},
 		"a child in its table":  {`ALTER TABLE quays ADD next int REFERENCES quays`, `INSERT INTO quays VALUES (10 + %d, 0, %[1]d)`},
@@ -83,6 +85,26 @@ func TestNoChildFindsAParentThatWasClaimedAfterItsTransactionBegan(t *testing.T)
 	}
 }
 
+func TestNoKeyIsDeferredBeyondItsGuard(t *testing.T) {
+	const alone, childFirst = `SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS fees_quay_fkey DEFERRED;`, `INSERT INTO fees VALUES (%d); INSERT INTO quays VALUES (%[1]d, 0)`
+	h := emptyHarbor(t)
+	h.Do(quayTable, `CREATE TABLE fees (quay int REFERENCES quays DEFERRABLE)`)
+	h.serve(claimQuay, quays)
+	app, err := h.Begin()
+	h.ok(err)
+	defer app.Rollback()
+	if _, err = app.Exec(alone + `INSERT INTO fees VALUES (1)`); err == nil {
+		h.ok(h.send(1, "1"))
+		err = app.Commit()
+	}
+	h.want(err, errFailed, "SET CONSTRAINTS ALL DEFERRED")
+
+	h.Do(alone+`SET CONSTRAINTS ALL DEFERRED;`+fmt.Sprintf(childFirst, 2), `SET CONSTRAINTS fees_quay_fkey DEFERRED;`+fmt.Sprintf(childFirst, 3), // the controls
+		alone+`INSERT INTO fees VALUES (2), (NULL)`,
+		`SET CONSTRAINTS ALL DEFERRED; INSERT INTO fees VALUES (4), (5), (3); DELETE FROM fees WHERE quay = 4; UPDATE fees SET quay = 2 WHERE quay = 5`)
+	h.wantNumber(`SELECT count(*) FROM fees`, 6)
+}
+
 func TestNoChildRefersToAClaimThatAPolicyHides(t *testing.T) {
 	h := emptyHarbor(t)
 	owner := "owner_" + h.Name()
@@ -104,10 +126,19 @@ func TestNothingIsClaimedWhileATableThatRefersToItHasNoGuard(t *testing.T) {
 	h.want(h.send(1, "1"), errFailed, "call Migrate")
 	h.want(reserve.Migrate(t.Context(), h.DSN, quays), errFailed, "GRANT TRIGGER ON fees")
 	h.Do(`GRANT TRIGGER ON fees TO ` + owner)
+	h.enableAsOwner()
 	h.ok(reserve.Migrate(t.Context(), h.DSN, quays), h.send(2, "1"))
 	h.want(h.try(`INSERT INTO fees VALUES (1)`), errFailed, heldNow)
 	h.Do(`ALTER TABLE fees DISABLE TRIGGER USER`)
 	h.want(h.send(3, "3"), errFailed, "enable its triggers")
+}
+
+// enableAsOwner runs the statement that Migrate asks for, when its role does not own a table that refers to the quays.
+func (h *harbor) enableAsOwner() {
+	h.t.Helper()
+	err := reserve.Migrate(h.t.Context(), h.DSN, quays)
+	h.want(err, errFailed, "have the owner")
+	h.Do(regexp.MustCompile(`ALTER TABLE .* TRIGGER \w+`).FindString(err.Error()))
 }
 
 func TestAClaimGuardsATableThatIsNewerThanOpen(t *testing.T) {
@@ -280,6 +311,7 @@ func TestDeferredKeysAreGuardedForServicesWithTheirOwnRolesAndSchemas(t *testing
 		h.Do(`CREATE ROLE `+owner+` LOGIN`, `GRANT ALL ON SCHEMA `+h.Name()+` TO `+owner, `SET LOCAL ROLE `+owner+`;`+quayTable,
 			`ALTER TABLE `+notes+` ADD `+h.Name()+` int REFERENCES quays ON DELETE CASCADE INITIALLY DEFERRED`)
 		h.DSN += "&user=" + owner
+		h.enableAsOwner()
 		h.serve(claimQuay, quays)
 	}
 	for _, h := range services {

@@ -300,12 +300,12 @@ func TestAnAbortDeletesNoRowFromAnotherTable(t *testing.T) {
 
 func TestAnAbortAddsNothingToAColumnThatWasRewritten(t *testing.T) {
 	for change, harmless := range map[string]bool{
-		`ALTER TABLE vessels ALTER free TYPE int USING 10`:       false,
-		`ALTER TABLE vessels DROP free, ADD free int DEFAULT 10`: false,
-		`ALTER TABLE vessels ALTER free SET DEFAULT 1`:           true,
-		`VACUUM FULL vessels`:                                    true,
+		dropTypesGuard + `ALTER TABLE vessels ALTER free TYPE int USING 10`: false,
+		`ALTER TABLE vessels DROP free, ADD free int DEFAULT 10`:            false,
+		`ALTER TABLE vessels ALTER free SET DEFAULT 1`:                      true,
+		`VACUUM FULL vessels`: true,
 	} {
-		t.Run(change, func(t *testing.T) {
+		t.Run(strings.TrimPrefix(change, dropTypesGuard), func(t *testing.T) {
 			h := emptyHarbor(t)
 			h.Do(`CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`, `INSERT INTO vessels VALUES ('aurora', 10)`)
 			h.serve(func(hold *reserve.Hold, _ string) { hold.Take(slots, 3, "aurora") }, slots)
@@ -325,7 +325,7 @@ func TestAnAbortAddsNothingToASoldOutRowWhoseUnitHasChanged(t *testing.T) {
 	h.Do(`CREATE TABLE vessels (name text PRIMARY KEY, free int NOT NULL)`, `INSERT INTO vessels VALUES ('aurora', 3)`)
 	h.serve(func(hold *reserve.Hold, _ string) { hold.Take(slots, 3, "aurora") }, slots)
 	h.ok(h.send(1, ""))
-	h.Do(`ALTER TABLE vessels ALTER free TYPE bigint USING free * 100`)
+	h.Do(dropTypesGuard + `ALTER TABLE vessels ALTER free TYPE bigint USING free * 100`)
 	if err, free := h.abort(1), h.Number(freeOnAurora); err == nil && free != 300 {
 		t.Errorf("the abort succeeded, and left %d where there should be 300", free)
 	}
@@ -353,4 +353,19 @@ func TestAChangeToOneCounterHidesNoStaleWriteToAnother(t *testing.T) {
 		h.want(h.try(adding(difference)+`UPDATE quays SET n = 9, cranes = 4`), errFailed, "keelwright.difference")
 	}
 	h.Do(adding(-1)+`UPDATE quays SET n = 8, cranes = 4`, adding("cranes = +2,n=0")+`UPDATE quays SET cranes = 6`) // the controls
+}
+
+// The writer read 10 at quay 1, and gives it another number. A part has sold 3 since.
+func TestAStaleWriteIsRefusedThoughItChangesTheKey(t *testing.T) {
+	for name, create := range map[string]string{"a table": quayTable, "another partition": partitionedQuays} {
+		t.Run(name, func(t *testing.T) {
+			h := emptyHarbor(t)
+			h.Do(create, `INSERT INTO quays VALUES (1, 10)`)
+			h.serve(func(hold *reserve.Hold, _ string) { hold.Take(quayRoom, 3, 1) }, quayRoom)
+			h.ok(h.send(1, ""), h.commit(1))
+			h.want(h.try(adding(0)+`UPDATE quays SET id = 2, n = 10`), errFailed, "keelwright.difference")
+			h.Do(adding(0)+`UPDATE quays SET id = 2`, adding(5)+`UPDATE quays SET id = 1, n = n + 5`) // the controls
+			h.wantNumber(`SELECT n FROM quays WHERE id = 1`, 12)
+		})
+	}
 }

@@ -20,6 +20,8 @@ const (
 	quayTable   = `CREATE TABLE quays (id int PRIMARY KEY, n int NOT NULL)`
 	replaceQuay = `DELETE FROM quays WHERE id = '1'; INSERT INTO quays VALUES ('1', 99)`
 	pinned      = "cannot be deleted or given another key"
+
+	partitionedQuays = quayTable + ` PARTITION BY LIST (id); CREATE TABLE one PARTITION OF quays FOR VALUES IN (1); CREATE TABLE rest PARTITION OF quays DEFAULT`
 )
 
 func claimQuay(hold *reserve.Hold, id string) { hold.Claim(quays, id, 7) }
@@ -34,7 +36,7 @@ func TestAHeldRowStaysInPlaceUntilItsOutcome(t *testing.T) {
 		"a take":             {create: quayTable + `; INSERT INTO quays VALUES (1, 10)`, declared: quayRoom},
 		"a key with no hash": {create: `CREATE TABLE quays (id money PRIMARY KEY, n int)`, declared: quays},
 		"a key of a domain":  {create: `CREATE DOMAIN berth AS int NOT NULL; CREATE TABLE quays (id berth PRIMARY KEY, n int)`, declared: quays},
-		"a partition":        {create: quayTable + ` PARTITION BY LIST (id); CREATE TABLE one PARTITION OF quays FOR VALUES IN (1); CREATE TABLE rest PARTITION OF quays DEFAULT`, declared: quays},
+		"a partition":        {create: partitionedQuays, declared: quays},
 		// That took no lock, and saved no origin after the values.
 		"a claim of the earlier release": {create: quayTable, declared: quays,
 			after: `DELETE FROM keelwright_locks; UPDATE keelwright_reserved SET effects = ARRAY['{"claim quays(id;n;)": [["1", "7"]]}'::jsonb]`},
@@ -134,7 +136,7 @@ func TestAnOldSnapshotTruncatesNoClaim(t *testing.T) {
 // No trigger runs for these.
 func TestAnAbortDeletesNoRowThatAChangeOfSchemaPutInItsPlace(t *testing.T) {
 	for name, c := range map[string]struct{ create, change string }{
-		"rewritten keys": {quayTable + `; INSERT INTO quays VALUES (2, 99)`, `ALTER TABLE quays ALTER id TYPE int USING id - 1`},
+		"rewritten keys": {quayTable + `; INSERT INTO quays VALUES (2, 99)`, dropTypesGuard + `ALTER TABLE quays ALTER id TYPE int USING id - 1`},
 		"a detached partition": {quayTable + ` PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF quays DEFAULT`,
 			`ALTER TABLE quays DETACH PARTITION rest; DELETE FROM rest; INSERT INTO rest VALUES (1, 99); ALTER TABLE quays ATTACH PARTITION rest DEFAULT`},
 	} {

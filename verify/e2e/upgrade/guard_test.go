@@ -40,10 +40,15 @@ func checkGuard(t *testing.T, old, current build) {
 	call(old, "abort 1", "", "4 claimant")
 	call(old, "replace 6", "", "1 replacer, 4 claimant") // the control
 
-	// Another type has the old build make other routines, which the current one has not seen. It is then refused what it cannot show to be its own.
+	// Another type has the old build make other routines, which the current one has not seen.
 	_, err = db.Exec(`ALTER TABLE quays ALTER owner TYPE varchar`)
 	must(t, err)
 	call(old, "claim 7", "", "1 replacer, 4 claimant, 7 claimant")
-	call(old, "abort 7", "is held by a Keelwright transaction", "1 replacer, 4 claimant, 7 claimant")
-	call(current, "abort 7", "", "1 replacer, 4 claimant")
+	call(old, "abort 7", "", "1 replacer, 4 claimant")
+	_, err = db.Exec(`DELETE FROM quays`)
+	must(t, err)
+	_, err = db.Exec(`CREATE OR REPLACE FUNCTION replace_quay() RETURNS void LANGUAGE sql AS 'DELETE FROM quays'`)
+	must(t, err)
+	call(old, "claim 8", "", "8 claimant")
+	call(old, "replace 9", "is held by a Keelwright transaction", "8 claimant")
 }

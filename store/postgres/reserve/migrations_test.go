@@ -1,0 +1,105 @@
+package reserve_test
+
+import (
+	"testing"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
+)
+
+// dropTypesGuard is what a tool does that drops the constraints which it does not know.
+const dropTypesGuard = `DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname), ';'), '') FROM pg_constraint
+	WHERE connamespace = current_schema()::regnamespace AND conrelid <> 0 AND starts_with(conname, 'keelwright_guard_pin')); END $$;`
+
+func claimAndTake(hold *reserve.Hold, id string) { claimQuay(hold, id); hold.Take(quayRoom, 3, 2) }
+
+// A part has claimed quay 1, and perhaps taken 3 of the 10 at quay 2. A change that is refused does no harm.
+func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
+	const (
+		offAndOn = `ALTER TABLE quays DISABLE TRIGGER USER; ALTER TABLE quays ENABLE TRIGGER USER`
+		// 28b0bb78 saved no origin.
+		noOrigin = `UPDATE keelwright_reserved SET effects = ARRAY['{"claim quays(id;n;)": [["1", "7"]], "take quays.n(id)": [["2", 3, 0]]}'::jsonb]`
+	)
+	for name, c := range map[string]struct {
+		use              func(*reserve.Hold, string)
+		bug, log, change string
+	}{
+		"control":                               {claimAndTake, "", "", `ALTER TABLE quays ADD note text`},
+		"the counter was widened":               {claimAndTake, "", "", `ALTER TABLE quays ALTER n TYPE bigint`},
+		"triggers were off for a moment, claim": {claimQuay, "", "", offAndOn},
+		"triggers were off for a moment, take":  {claimAndTake, "open-16", "", offAndOn},
+
+		"keys were rewritten under an earlier release's part": {claimAndTake, "", noOrigin, `ALTER TABLE quays ALTER id TYPE int USING id - 1`},
+		"the table was replaced under an earlier release's part": {claimAndTake, "open-4", noOrigin,
+			`DROP TABLE quays;` + quayTable + `; INSERT INTO quays VALUES (1, 10)`},
+		// Its routines tell the guards nothing.
+		"an earlier release has made its routines": {claimAndTake, "", "", `DO $$ BEGIN EXECUTE (
+			SELECT regexp_replace(pg_get_functiondef(oid), 'keelwright[.](part|changing)', 'keelwright.unused', 'g') FROM pg_proc
+			WHERE pronamespace = current_schema()::regnamespace AND starts_with(proname, 'keelwright_step_')); END $$`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if t.Parallel(); c.bug != "" {
+				knownbug.Fails(t, c.bug)
+			}
+			h := emptyHarbor(t)
+			h.Do(quayTable, `INSERT INTO quays VALUES (2, 10)`)
+			h.serve(c.use, quays, quayRoom)
+			h.ok(h.send(1, "1"))
+			h.Do(c.log + ";")
+			t.Log("the change got", h.try(c.change))
+			if c.log != "" { // only a new replica reads the part from the log
+				h.serve(claimQuay, quays, quayRoom)
+			}
+			h.ok(h.abort(1))
+			h.wantNumber(`SELECT coalesce(sum(n), 0) FROM quays`, 10)
+		})
+	}
+}
+
+func TestAKeyAndACounterKeepTheirTypesOnlyWhileARowIsHeld(t *testing.T) {
+	t.Run("14", func(t *testing.T) { keepTheirTypes(t, dialect.OfVersion(t, "14")) })
+	t.Run("18", func(t *testing.T) { keepTheirTypes(t, dialect.OfVersion(t, "18")) })
+}
+
+func keepTheirTypes(t *testing.T, dialect *sqltest.Dialect) {
+	const widenKey, widenCounter = `ALTER TABLE quays ALTER id TYPE bigint`, `ALTER TABLE quays ALTER n TYPE bigint`
+	for name, c := range map[string]struct{ create, change, other string }{
+		"a key": {quayTable, widenKey,
+			`CREATE TABLE piers (LIKE quays INCLUDING ALL) PARTITION BY LIST (id); ALTER TABLE piers ALTER n TYPE bigint`},
+		"a counter": {quayTable + `; CREATE TABLE heir () INHERITS (quays)`, widenCounter,
+			`ALTER TABLE quays ADD note int; ALTER TABLE quays ALTER note TYPE text; CREATE TABLE piers (LIKE quays); ALTER TABLE piers INHERIT quays`},
+		"partitions": {partitionedQuays, widenCounter, `CREATE TABLE piers (LIKE quays); ALTER TABLE quays ATTACH PARTITION piers FOR VALUES IN (9)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &harbor{Database: dialect.Database(t), t: t}
+			h.Do(c.create, `INSERT INTO quays VALUES (2, 10)`)
+			h.serve(claimAndTake, quays, quayRoom)
+			h.ok(h.send(1, "1"))
+			var restore string // a dump adds the checks after the held parts
+			h.ok(h.QueryRow(`SELECT coalesce(string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I, ADD CONSTRAINT %2$I %s', conrelid::regclass, conname, pg_get_constraintdef(oid)), ';'), '')
+				FROM pg_constraint WHERE connamespace = current_schema()::regnamespace AND conrelid <> 0 AND contype = 'c'`).Scan(&restore))
+			h.Do(restore, c.other)
+			h.want(h.try(c.change), errFailed, "keelwright pause")
+			h.ok(h.abort(1))
+			h.want(h.try(`SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;`+c.change), errFailed, "READ COMMITTED")
+			h.Do(c.change)
+			h.wantNumber(`SELECT sum(n) FROM quays`, 10)
+		})
+	}
+}
+
+func TestAHeldInsertKeepsItsKeyAndItsParentInEveryReplicationRole(t *testing.T) {
+	h := newHarbor(t)
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Insert(bookings, "ref1", "aurora", 1) }, bookings)
+	h.ok(h.send(1, ""))
+	const asReplica = `SET LOCAL session_replication_role = replica;`
+	writes := []string{`INSERT INTO bookings VALUES ('ref1', 'borealis', 1)`, `UPDATE vessels SET name = 'australis' WHERE name = 'aurora'`, `DELETE FROM vessels`}
+	for _, write := range writes {
+		h.want(h.try(adjusting+write), errFailed, "")
+		h.want(h.try(asReplica+write), errFailed, heldNow)
+	}
+	h.Do(asReplica + `INSERT INTO bookings VALUES ('other', 'aurora', 1); UPDATE vessels SET name = name; DELETE FROM vessels WHERE name = 'borealis'`) // the controls
+	h.ok(h.commit(1))
+	h.Do(asReplica + writes[2])
+}
