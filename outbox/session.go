@@ -4,8 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
-	"errors"
-	"strings"
 )
 
 // A session is a connection of the application's pool, for as long as the outbox has borrowed it.
@@ -101,48 +99,4 @@ func (s session) number(ctx context.Context, query string) (int64, error) {
 	var n sql.NullInt64
 	err := s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error { return rows.Scan(&n) }, query)
 	return n.Int64, err
-}
-
-// awaitStandby repeats a write until nothing has interrupted its wait for the disk and the synchronous standby.
-func (s session) awaitStandby(ctx context.Context) error {
-	before, err := s.interruptions(ctx, s)
-	for err == nil {
-		if _, err = s.exec(ctx, s.flush); err != nil {
-			break
-		}
-		var after string
-		if after, err = s.interruptions(ctx, s); after == before {
-			break
-		}
-		before = after
-	}
-	return err
-}
-
-// semiSyncInterruptions fails if the server has given up waiting for its standby. MariaDB also gives up
-// if a KILL reaches any session that commits in the same group, and of that the only trace is its count of those.
-func semiSyncInterruptions(ctx context.Context, s session) (string, error) {
-	values := map[string]string{}
-	isOn := func(list, name string) (bool, error) {
-		old, current := `rpl_semi_sync_master_`+name, `rpl_semi_sync_source_`+name
-		err := s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error {
-			var name, value string
-			err := rows.Scan(&name, &value)
-			values[strings.ToLower(name)] = value
-			return err
-		}, `SHOW GLOBAL `+list+` WHERE Variable_name IN ('com_kill', '`+old+`', '`+current+`')`)
-		return values[old] == "ON" || values[current] == "ON", err
-	}
-	if enabled, err := isOn("VARIABLES", "enabled"); !enabled || err != nil {
-		return "", err
-	}
-	waits, err := isOn("STATUS", "status")
-	if err == nil && !waits {
-		err = errors.New("semi-synchronous replication has fallen back to asynchronous, so a failover could undo an event's transaction: " +
-			"bring the standby back, or turn semi-synchronous replication off to go on without it")
-	}
-	if !s.isMariaDB {
-		return "", err
-	}
-	return values["com_kill"], err
 }

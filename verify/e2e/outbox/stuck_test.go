@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,6 +122,47 @@ func TestNoEventIsPublishedBeforeTheStandbyHasIt(t *testing.T) {
 			b.await(t, "late", 1, 30*time.Second)
 		})
 	}
+}
+
+// An operator ends every wait for a standby that has gone. The relay's role has only what the guide asks for.
+func TestNoEventIsPublishedBecauseAWaitForTheStandbyWasCancelled(t *testing.T) {
+	t.Parallel()
+	pair, err := localdb.NewPair(localdb.Postgres)
+	check(t, err)
+	defer pair.Close()
+	check(t, pair.Primary.Create("billing"))
+	operator, err := pair.Primary.Open("billing")
+	check(t, err)
+	defer operator.Close()
+	_, err = operator.Exec(`CREATE ROLE clerk LOGIN; GRANT ALL ON SCHEMA billing TO clerk`)
+	check(t, err)
+	db, err := sql.Open("pgx", pair.Primary.DSN("billing")+"&user=clerk&synchronous_commit=local")
+	check(t, err)
+	defer db.Close()
+	const grant = `GRANT pg_read_all_stats TO clerk`
+	if _, err := outbox.Open(t.Context(), db); !strings.Contains(fmt.Sprint(err), grant) {
+		t.Errorf("a role that cannot see the standby got %v", err)
+	}
+	_, err = operator.Exec(grant)
+	check(t, err)
+	box, err := outbox.Open(t.Context(), db)
+	check(t, errors.Join(err, pair.Cut()))
+
+	var b broker
+	add(t, db, box, outbox.Event{Topic: "booked", Key: "late"})
+	defer relay(box, b.publish)()
+	for cancelled, giveUp := map[string]bool{}, time.Now().Add(time.Minute); len(cancelled) < 2; time.Sleep(5 * time.Millisecond) {
+		var wait sql.NullString
+		check(t, operator.QueryRow(`SELECT max(backend_xid::text) FILTER (WHERE pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'clerk'`).Scan(&wait))
+		if wait.Valid {
+			cancelled[wait.String] = true
+		}
+		if published := len(b.payloads("late")); published > 0 || time.Now().After(giveUp) {
+			t.Fatalf("after %d cancelled waits, %d events are published that a failover would lose", len(cancelled), published)
+		}
+	}
+	check(t, pair.Heal())
+	b.await(t, "late", 1, time.Minute)
 }
 
 // Otherwise relays whose reads are slow could take the lease from each other for ever.

@@ -1,0 +1,86 @@
+package outbox
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// logPosition returns how far PostgreSQL has written its log, or 0 if it has no synchronous standby.
+func (s session) logPosition(ctx context.Context) (position int64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	var role string
+	var seesStandbys bool
+	err := s.conn.QueryRowContext(ctx, `SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint, quote_ident(current_user), pg_has_role('pg_read_all_stats', 'USAGE')
+		WHERE current_setting('synchronous_standby_names') <> '' AND NOT pg_is_in_recovery()`).Scan(&position, &role, &seesStandbys)
+	if errors.Is(err, sql.ErrNoRows) {
+		return 0, nil
+	} else if err == nil && !seesStandbys {
+		err = fmt.Errorf("the relay cannot see whether the synchronous standby has an event: run GRANT pg_read_all_stats TO %s", role)
+	}
+	return position, err
+}
+
+// awaitPostgresStandby asks how far the standbys have got. A wait that is cancelled ends with only a warning, which database/sql does not show.
+func awaitPostgresStandby(ctx context.Context, s session) error {
+	position, err := s.logPosition(ctx)
+	if err != nil {
+		return err
+	} else if _, err := s.exec(ctx, s.flush); err != nil || position == 0 {
+		return err
+	}
+	lacking, err := s.number(ctx, fmt.Sprintf(`SELECT coalesce(substring(lower(names) FROM $$^\s*(?:any|first)?\s*(\d+)\s*\($$)::int, 1)
+		- (SELECT count(*) FROM pg_stat_replication WHERE sync_priority > 0 AND flush_lsn - '0/0' >= %d)
+		FROM current_setting('synchronous_standby_names') AS names WHERE names <> ''`, position))
+	if lacking > 0 {
+		return errors.New("the wait for the synchronous standby has ended, as when it is cancelled, and a failover could still undo an event's transaction")
+	}
+	return err
+}
+
+// awaitSemiSync repeats a write until nothing has interrupted its wait for the disk and the synchronous standby.
+func awaitSemiSync(ctx context.Context, s session) error {
+	before, err := semiSyncInterruptions(ctx, s)
+	for err == nil {
+		if _, err = s.exec(ctx, s.flush); err != nil {
+			break
+		}
+		var after string
+		if after, err = semiSyncInterruptions(ctx, s); after == before {
+			break
+		}
+		before = after
+	}
+	return err
+}
+
+// semiSyncInterruptions fails if the server has given up waiting for its standby. MariaDB also gives up
+// if a KILL reaches any session that commits in the same group, and of that the only trace is its count of those.
+func semiSyncInterruptions(ctx context.Context, s session) (string, error) {
+	values := map[string]string{}
+	isOn := func(list, name string) (bool, error) {
+		old, current := `rpl_semi_sync_master_`+name, `rpl_semi_sync_source_`+name
+		err := s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error {
+			var name, value string
+			err := rows.Scan(&name, &value)
+			values[strings.ToLower(name)] = value
+			return err
+		}, `SHOW GLOBAL `+list+` WHERE Variable_name IN ('com_kill', '`+old+`', '`+current+`')`)
+		return values[old] == "ON" || values[current] == "ON", err
+	}
+	if enabled, err := isOn("VARIABLES", "enabled"); !enabled || err != nil {
+		return "", err
+	}
+	waits, err := isOn("STATUS", "status")
+	if err == nil && !waits {
+		err = errors.New("semi-synchronous replication has fallen back to asynchronous, so a failover could undo an event's transaction: " +
+			"bring the standby back, or turn semi-synchronous replication off to go on without it")
+	}
+	if !s.isMariaDB {
+		return "", err
+	}
+	return values["com_kill"], err
+}
