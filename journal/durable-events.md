@@ -43,4 +43,4 @@ A record that arrives after its relay gave up is a repeat with the same id, whic
 ## Tests
 
 `TestNoEventGoesToAStreamThatCouldLoseIt`, `TestNoEventGoesToATopicThatCouldLoseIt` and `TestASilentKafkaBrokerHoldsAPublisherOnlyUntilItsDeadline`, in `verify/e2e/brokers`. kfake knows only one of the three Kafka settings, so the tests
-answer `DescribeConfigs` themselves, with Apache Kafka's names and defaults. `natspub.Replicated` is tested only as a refusal.
+answer `DescribeConfigs` themselves, with Apache Kafka's names and defaults.

@@ -10,6 +10,6 @@
 
 **Fix.** Only an acknowledgement that names a stored message counts: a sequence number in NATS, and an offset in Kafka, whose client takes `DUPLICATE_SEQUENCE_NUMBER` for a success with no offset. The publisher also refuses a stream with `no_ack`, and one with interest retention in which no consumer wants the subject, since that acknowledges an event and drops it. Refusing 2.10 was rejected: the client knows the version only of the server that it is connected to, and not that of the stream's leader.
 
-**Tests.** `TestOnlyAnAcknowledgementThatNamesAStoredMessageCounts` and `TestAStreamWithInterestRetentionGetsOnlyWhatAConsumerWants` (`verify/e2e/brokers`). A module can link only one version of the server, so the first test plays back the answer of 2.10. The search's script runs the real one.
+**Tests.** `TestOnlyAnAcknowledgementThatNamesAStoredMessageCounts` and `TestAStreamWithInterestRetentionGetsOnlyWhatAConsumerWants` (`verify/e2e/brokers`). The first plays back the answer of 2.10. `TestNoReleaseOfNATSThatTheGuideNamesLosesAnEvent` runs clusters of 2.10 and of 2.14, with a full stream under each retention policy, and a leader that is cut off. No Kafka broker was run, since neither Debian nor conda-forge had one.
 
 **Cost.** On 2.10 such an event waits for the stream's window for duplicates, two minutes by default. A user of a stream with interest retention needs the right to list its consumers.
