@@ -521,7 +521,7 @@ func TestAPartThatCouldNotAbortGetsNoVote(t *testing.T) {
 			h := newHarbor(t)
 			h.actAsClerk(cmp.Or(c.lacking, "DELETE ON vessels"), slots, berths, bookings, charge)
 			h.store = h.replica()
-			h.Do(c.change + ";")
+			h.Do(c.change + `; ALTER TABLE IF EXISTS calls OWNER TO clerk_` + h.Name()) // so that a batch can guard it
 			vote := h.prepare(1, order{Vessel: "aurora", Slots: 1, Port: "oslo", Day: "2030-01-02", Account: "acme"})
 			if c.why == "" {
 				h.ok(vote, h.abort(1))
