@@ -56,6 +56,10 @@ var libraryScenarios = []scenario{
 	{"libraries-chaos", inLibraries, chaos},
 	{"libraries-heedless", heedlessly(inLibraries), chaos},
 	{"libraries-bad-disk-and-blackout", inLibraries, badDiskAndBlackout},
+	{"libraries-one-python-agents", inOneProcess.seeing("recoveries"), hurtEach(agentSuffix)},
+	{"libraries-one-python-databases", inOneProcess.seeing("recoveries"), hurtDatabases},
+	{"libraries-one-python-chaos", inOneProcess, chaos},
+	{"libraries-one-python-bad-disk-and-blackout", inOneProcess, badDiskAndBlackout},
 }
 
 func heedlessly(s settings) settings {
