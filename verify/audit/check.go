@@ -242,6 +242,9 @@ func check(events []event, s settings) verdict {
 	c.checkEvents(events, all)
 	c.checkLeases(events)
 	c.checkProgress(all, s.services())
+	if c.habits.Hot {
+		c.checkHotShare(all)
+	}
 	if s.Habits.Slow {
 		c.checkSlow(all, s.services()[0])
 	}

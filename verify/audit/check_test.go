@@ -311,3 +311,13 @@ func TestAnIdleRunFails(t *testing.T) {
 		t.Errorf("got %v", v.violations)
 	}
 }
+
+func TestATenthOfTheTriesForOneRowMustCommit(t *testing.T) {
+	for others, want := range map[int]int{9: 0, 10: 1} {
+		var c checker
+		c.checkHotShare(append(slices.Repeat([]*transaction{{outcome: aborted}}, others), &transaction{outcome: committed}))
+		if len(c.violations) != want {
+			t.Errorf("one commit beside %d aborts gives %v", others, c.violations)
+		}
+	}
+}

@@ -327,6 +327,19 @@ func (c *checker) checkSlow(all []*transaction, slow string) {
 	}
 }
 
+// checkHotShare wants a tenth of the tries to commit when all take one row, where no refusal as busy is faulted.
+func (c *checker) checkHotShare(all []*transaction) {
+	commits := 0
+	for _, tx := range all {
+		if tx.outcome == committed {
+			commits++
+		}
+	}
+	if 10*commits < len(all) {
+		c.fail(commitsAgain, "", "only %d of %d tries for one row committed", commits, len(all))
+	}
+}
+
 // checkProgress catches a cluster that keeps every other promise by refusing or aborting all work.
 // After five good seconds, something that a client begins in the next five must commit.
 func (c *checker) checkProgress(all []*transaction, services []string) {
