@@ -5,6 +5,7 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
@@ -47,7 +49,7 @@ func partScript() []object {
 // bookings. It must do no worse on several cores than on one. The rate is twice the audit's, since there are no faults here.
 func TestAThreadedPythonApplicationKeepsUpOnSeveralCores(t *testing.T) {
 	if err := exec.Command("/usr/bin/python3", "-c", "import flask, httpx, psycopg").Run(); err != nil || runtime.NumCPU() < 3 {
-		t.Skip("it needs three cores, and what sdk/python/prepare installs")
+		notrun.SkipIf(t, errors.New("it needs three cores, and what sdk/python/prepare installs"))
 	}
 	const app = "../../sdk/python/conformance-app"
 	status := string(must(os.ReadFile("/proc/self/status")))
@@ -55,7 +57,7 @@ func TestAThreadedPythonApplicationKeepsUpOnSeveralCores(t *testing.T) {
 	one := 1.0
 	t.Run("control: on one core", func(t *testing.T) { one = loadPython(t, "taskset", "-c", core, app) })
 	if one < 0.9 {
-		t.Skip("this machine is too slow for the load")
+		notrun.SkipIf(t, errors.New("this machine is too slow for the load"))
 	}
 	t.Run("on several", func(t *testing.T) {
 		knownbug.MayFail(t, "lang-12")

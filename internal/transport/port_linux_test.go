@@ -2,12 +2,14 @@ package transport_test
 
 import (
 	"crypto/x509"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -17,7 +19,7 @@ const pickedName = "picked.test"
 func startShards(t *testing.T, addr string, n int, cfg transport.Config) (shards []*process) {
 	port, unsplit, err := transport.OpenPort(t.Context(), addr, n, func(cert *x509.Certificate) bool { return slices.Contains(cert.DNSNames, pickedName) })
 	if err != nil || unsplit != nil {
-		t.Skipf("this machine cannot share a port at %s: %v, %v", addr, err, unsplit)
+		notrun.SkipIf(t, fmt.Errorf("this machine cannot share a port at %s: %v, %v", addr, err, unsplit))
 	}
 	cfg.Listen = true
 	for i := range n {

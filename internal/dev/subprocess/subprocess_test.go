@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 )
 
 const roleVariable = "SUBPROCESS_TEST_ROLE"
@@ -86,7 +88,7 @@ func TestAChildEndsWhenItsParentIsKilled(t *testing.T) {
 	for _, role := range []string{"watching parent", "parent"} {
 		t.Run(role, func(t *testing.T) {
 			if role == "parent" && runtime.GOOS != "linux" {
-				t.Skip("only Linux signals a child when its parent dies")
+				notrun.SkipIf(t, errors.New("only Linux signals a child when its parent dies"))
 			}
 			p, awaitAll := started(t, self(role))
 			p.Kill() // which does not reach the child, since that leads a group of its own

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 )
 
 func founded(t *testing.T) Folder {
@@ -28,7 +29,7 @@ func TestNoProfileIsHandedOutThatTheLedgerLacks(t *testing.T) {
 	}
 	order := Order{Role: "client", Names: []string{"quotes"}, Path: f.Join("quotes.toml")}
 	if _, _, err := Issue(t.Context(), authority, order); err == nil {
-		t.Skip("this file system takes longer names")
+		notrun.SkipIf(t, errors.New("this file system takes longer names"))
 	}
 	if _, err := os.Stat(order.Path); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the ledger was not written, and looking for the profile gives %v", err)

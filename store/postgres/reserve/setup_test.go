@@ -16,6 +16,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
@@ -158,7 +159,7 @@ func TestTheStoreWorksOnPostgreSQL18(t *testing.T) { workOn(t, "KEELWRIGHT_TEST_
 func workOn(t *testing.T, variable string) {
 	programs := os.Getenv(variable)
 	if programs == "" {
-		t.Skipf("run scripts/test, or set %s to a directory with initdb and postgres", variable)
+		notrun.SkipIf(t, fmt.Errorf("run scripts/test, or set %s to a directory with initdb and postgres", variable))
 	}
 	t.Setenv(localdb.PostgresPrograms, programs)
 	server, err := localdb.New(localdb.Postgres, "statement_timeout=1h") // which must not replace the store's own limit

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/notrun"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres/reserve"
@@ -287,7 +288,7 @@ func TestAValueIsReadOnlyOnce(t *testing.T) {
 		t.Run(c.kind, func(t *testing.T) {
 			h := emptyHarbor(t)
 			if _, err := h.Exec("SET " + german); err != nil && c.kind == "money" {
-				t.Skip("the server has no German locale")
+				notrun.SkipIf(t, errors.New("the server has no German locale"))
 			}
 			h.Do(`CREATE DOMAIN day AS date; CREATE TYPE stay AS (note text, day day, calls timestamptz[])`,
 				fmt.Sprintf(`CREATE TABLE meant (v %[1]s); CREATE TABLE notes (v %[1]s); CREATE TABLE claims (n int, v %[1]s, ok boolean, PRIMARY KEY (n, v))`, c.kind))
