@@ -13,6 +13,8 @@ import (
 // released is the oldest commit from which a running cluster can be upgraded. See docs/guides/releasing.md.
 const released = "28b0bb78"
 
+const latestRelease = "9d016a19"
+
 const root, appPackage = "../../..", "verify/e2e/upgrade/app"
 
 // A build is a directory that has one commit's keelwright, app, library and quays.
@@ -36,6 +38,7 @@ func checkOut(t *testing.T, commit, addition string) string {
 	source, archive := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
 	command(t, root, "git", "archive", "-o", archive, commit)
 	command(t, source, "tar", "-xf", archive)
+	must(t, os.RemoveAll(filepath.Join(source, addition)))
 	must(t, os.CopyFS(filepath.Join(source, addition), os.DirFS(filepath.Join(root, addition))))
 	return source
 }

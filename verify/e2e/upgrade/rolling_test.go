@@ -22,7 +22,6 @@ var (
 	users     = []string{"client-0", "postgres-0", "reserve-0", "mariadb-0", "embedded-0", "agent-0", "postgres-1", "reserve-1", "mariadb-1", "client-1"}
 )
 
-// The two orders between them have each build of an acceptor, a client and a replica meet both builds of the others.
 func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	old, current := compile(t, checkOut(t, released, appPackage), "old"), compile(t, root, "current")
@@ -30,6 +29,16 @@ func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 		t.Parallel()
 		checkGuard(t, old, current)
 	})
+	upgradeInBothOrders(t, old, current, (*book).refuseSix)
+}
+
+func TestARunningClusterOfTheLatestReleaseUpgradesAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	upgradeInBothOrders(t, compile(t, checkOut(t, latestRelease, appPackage), "latest"), compile(t, root, "current"), func(*book, build) {})
+}
+
+// upgradeInBothOrders has each build of an acceptor, a client and a replica meet both builds of the others.
+func upgradeInBothOrders(t *testing.T, old, current build, beforehand func(*book, build)) {
 	for name, sequence := range map[string][]string{"acceptors first": slices.Concat(acceptors, users), "acceptors last": slices.Concat(users, acceptors)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -44,7 +53,7 @@ func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 			stop := b.run()
 			defer stop()
 			b.awaitProgress("the start")
-			b.refuseSix(current)
+			beforehand(b, current)
 
 			// Every other process crashes, so that the new build recovers the old one's work. The two sequences differ in which.
 			for i, name := range sequence {
