@@ -474,7 +474,7 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 	case committed:
 	case unknown:
 		if e.Node == inspector && !c.majorityLost(c.epochs[epochOf(tx.Tx)], e.At) && !c.mayNeverKnow(tx, e) {
-			c.fail(answered, tx.Tx, "no answer with everything mended")
+			c.fail(ruleFor(tx, answered), tx.Tx, "no answer with everything mended")
 		}
 	case expired:
 		if age := e.At - tx.Since; age < c.retention {

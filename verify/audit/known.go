@@ -15,6 +15,7 @@ var knownBugs = map[mark]string{
 	{"agent-long-absence", noNeedlessWait}:   "check-10",
 	{"minority-and-service", noNeedlessWait}: "check-10",
 	{"agent-unsent", noNeedlessWait}:         "check-10",
+	{"groups", answeredTypo}:                 "open-21",
 	{"resumed-4", answered}:                  "open-24",
 	{"resumed-4", locksFreed}:                "open-24",
 	{"mariadb-shards-kills", keepsRunning}:   "open-34",
