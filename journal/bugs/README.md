@@ -561,7 +561,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-14](open-14-a-late-repeat-and-a-plain-store.md) | A late repeat gets an error from a store that keeps no results | open |
 | [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | open |
 | [open-43](open-43-three-misleading-errors.md) | A closed client says that a transaction which it never sent may have committed | open |
-| [ops-1002](ops-1002-a-half-started-group-stays.md) | A mistyped `add` of which one machine has started cannot be undone | open |
+| [ops-1002](ops-1002-a-half-started-group-stays.md) | A mistyped `add` of which one machine has started cannot be undone | fixed |
 | [ops-1003](ops-1003-a-cancelled-machine-joined.md) | `add --cancel` left the group's keys valid, and a cancelled machine joined for good | fixed |
 | [ops-1004](ops-1004-status-passed-with-no-active-group.md) | `status` exited with 0 while every transaction was refused | fixed |
 | [ops-1005](ops-1005-a-consoles-key-seemed-unused.md) | `revoke --replaced` shut out a running console | fixed |
@@ -733,7 +733,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-2202](core-2202-a-reference-made-during-a-move.md) | A move changed a row whose reference was written while the slot moved | fixed |
 | [core-2203](core-2203-a-move-missed-some-foreign-keys.md) | A move changed a row through a foreign key that it did not look for | fixed |
 | [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
-| [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | open |
+| [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | fixed |
 | [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | open |
 | [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | open |
 | [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | open |
@@ -752,3 +752,14 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-2202](sql-2202-a-setting-with-a-built-name-reached-other-parts.md) | A setting reached other parts if a stored expression built its name | fixed |
 | [sql-2203](sql-2203-a-privileged-setting-stopped-a-commit.md) | A commit was never applied if it made a privileged setting | fixed |
 | [sql-2204](sql-2204-a-second-services-deferred-key-had-no-guard.md) | An abort deleted a committed row whose table had deferred keys to two services' claims | fixed |
+| [flake-1](flake-1-a-successor-was-killed-too-early.md) | The audit's `groups` killed a successor too early | fixed |
+| [flake-2](flake-2-a-late-prepare-was-taken-for-the-next.md) | The audit took a late prepare for the next call's | fixed |
+| [loose-5](loose-5-any-group-excused-a-lookup.md) | A restart in any group excused a lookup | fixed |
+| [loose-6](loose-6-an-excuse-hid-core-14.md) | An excuse hid the waits of core-14 | fixed |
+| [loose-10](loose-10-threaded-python-met-one-script.md) | Threaded Python met only one script of faults | fixed |
+| [loose-11](loose-11-no-least-share-on-a-hot-row.md) | Nothing bounded the refusals on a hot row | fixed |
+| [loose-13](loose-13-two-outcomes-without-a-bad-disk.md) | The simulator allowed two outcomes with no bad disk | fixed |
+| [loose-14](loose-14-a-lease-got-extra-time.md) | A lease got more than its three seconds | fixed |
+| [loose-18](loose-18-an-upgrade-wanted-fewer-commits.md) | The rolling upgrade wanted four commits in place of eight | fixed |
+| [loose-20](loose-20-a-store-with-only-its-name.md) | No test had a store that had only its name | fixed |
+| [open-45](open-45-tests-skipped-in-silence.md) | Some tests skipped themselves in silence | fixed |
