@@ -96,7 +96,8 @@ func TestAMigrationThatOpenWouldRefuseStopsTheVotesAtOnce(t *testing.T) {
 		return errors.Join(store.Prepare(ctx, req), store.Abort(ctx, req.Part)), work
 	}
 	for _, c := range []struct{ migration, fix, undo string }{
-		{overriding + `CREATE TABLE notes (n INT PRIMARY KEY) ENGINE = MyISAM`, "ENGINE = InnoDB", `DROP TABLE notes`},
+		// The first is kept from the standby, which would refuse it and stop.
+		{`SET STATEMENT enforce_storage_engine = NULL, sql_log_bin = 0 FOR CREATE TABLE notes (n INT PRIMARY KEY) ENGINE = MyISAM`, "ENGINE = InnoDB", `DROP TABLE IF EXISTS notes`},
 		{`CREATE TABLE notes (n INT)`, "PRIMARY KEY", `DROP TABLE notes`},
 		{`CREATE TABLE notes (n INT PRIMARY KEY, body TEXT, FULLTEXT (body))`, "performance_schema = ON", `DROP INDEX body ON notes`},
 		{`SET GLOBAL enforce_storage_engine = NULL`, "enforce_storage_engine = InnoDB", `SET GLOBAL enforce_storage_engine = InnoDB`},

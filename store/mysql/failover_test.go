@@ -232,6 +232,7 @@ func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 // The server waits for a standby only when it has logged something. This one has no standby at all.
 func TestNoVoteIsGivenInADatabaseThatIsLeftOutOfTheLog(t *testing.T) {
 	db := dialect.Private(t)
+	db.Do(`CREATE TABLE keelwright_standby (address VARCHAR(255) PRIMARY KEY) SELECT '` + t.TempDir() + `/absent' AS address`)
 	db.Restart("log_bin=binlog", "sync_binlog=1", "binlog_do_db=another", say("rpl_semi_sync_master_enabled=ON"), say("rpl_semi_sync_master_timeout=60000"))
 	if isMySQL {
 		wantRefusal(t, db.DSN, "binlog_do_db")

@@ -217,7 +217,7 @@ func TestSnapshotIsolationDoesNotFailWork(t *testing.T) {
 	outside.WantTotal(11)
 }
 
-// The standby acknowledges what it then leaves out, and the primary cannot see that.
+// Nothing looks at an asynchronous standby until it is promoted.
 func TestAStandbyWithAReplicationFilterGivesNoAnswersOncePromoted(t *testing.T) {
 	t.Parallel()
 	pair, ctx, req := dialect.Pair(t), t.Context(), sqltest.Request(1, "k")
@@ -232,7 +232,10 @@ func TestAStandbyWithAReplicationFilterGivesNoAnswersOncePromoted(t *testing.T) 
 	sqltest.Check(t, err)
 	defer waiting.Close()
 	standby.Do(say(`STOP SLAVE`), fmt.Sprintf(either(`SET GLOBAL replicate_ignore_table = '%s.counts'`, `CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (%s.counts)`), db.Name()), say(`START SLAVE`))
-	sqltest.Check(t, errors.Join(store.Prepare(ctx, req), store.Commit(ctx, req.Part), pair.FailOver()))
+	db.Do(say(`SET GLOBAL rpl_semi_sync_master_enabled = OFF`))
+	sqltest.Check(t, errors.Join(store.Prepare(ctx, req), store.Commit(ctx, req.Part)))
+	sqltest.Eventually(t, "the standby has the rest of the commit", func() bool { return standby.Number(`SELECT COUNT(*) FROM keelwright_fence`) == 1 })
+	sqltest.Check(t, pair.FailOver())
 	standby.WantTotal(0) // the commit is lost there
 
 	wantRefusal(t, standby.DSN, "replication filter")

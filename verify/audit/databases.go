@@ -89,7 +89,9 @@ func (r *rig) startDatabase(service string, d database) {
 		statements = append(statements, "CREATE DATABASE keelwright_crash_risk_accepted")
 	}
 	if semiSynchronous { // whose standby finds rows by their keys
-		statements = append(statements, "ALTER TABLE ledger ADD n bigint INVISIBLE AUTO_INCREMENT PRIMARY KEY")
+		statements = append(statements, "ALTER TABLE ledger ADD n bigint INVISIBLE AUTO_INCREMENT PRIMARY KEY",
+			"CREATE TABLE keelwright_standby (address varchar(255) PRIMARY KEY)",
+			"INSERT INTO keelwright_standby VALUES ('"+filepath.Join(r.standbys[service].dir, d.socket)+"')")
 	}
 	if r.isShard(service) {
 		statements = append(statements, forShards[d.driver]...)

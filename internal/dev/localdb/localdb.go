@@ -46,6 +46,7 @@ type Server struct {
 	owner    owner
 	process  *subprocess.Process // nil while it is down
 	settings []string
+	standby  string // the socket of its semi-synchronous standby
 }
 
 // New installs a server and starts it. Settings have the form name=value, and apply to all its lives.
@@ -144,9 +145,13 @@ func (s *Server) exec(ctx context.Context, statement string) error {
 }
 
 // Create makes an empty database. In PostgreSQL that is a schema, since each real database adds
-// hundreds of files that the server syncs one by one after a crash.
+// hundreds of files that the server syncs one by one after a crash. A semi-synchronous primary's has the standby's address.
 func (s *Server) Create(database string) error {
-	return s.exec(context.Background(), "CREATE SCHEMA "+database)
+	ctx := context.Background()
+	if err := s.exec(ctx, "CREATE SCHEMA "+database); err != nil || s.standby == "" {
+		return err
+	}
+	return s.exec(ctx, fmt.Sprintf(`CREATE TABLE %s.keelwright_standby (address VARCHAR(255) PRIMARY KEY) SELECT '%s' AS address`, database, s.standby))
 }
 
 // GrowLog gives a new PostgreSQL server the write-ahead log files that it would have after running for a while, and

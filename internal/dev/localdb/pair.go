@@ -72,6 +72,7 @@ func (p *Pair) startSemiSynchronous(kind Kind) error {
 	if err != nil {
 		return err
 	}
+	p.Primary.standby = p.Standby.socket()
 	change := `CHANGE MASTER TO MASTER_USE_GTID = no`
 	if kind == MySQL {
 		change = `CHANGE REPLICATION SOURCE TO SOURCE_AUTO_POSITION = 1`
