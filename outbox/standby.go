@@ -79,8 +79,22 @@ func semiSyncInterruptions(ctx context.Context, s session) (string, error) {
 		err = errors.New("semi-synchronous replication has fallen back to asynchronous, so a failover could undo an event's transaction: " +
 			"bring the standby back, or turn semi-synchronous replication off to go on without it")
 	}
-	if !s.isMariaDB {
+	if !s.isMariaDB || err != nil {
 		return "", err
 	}
-	return values["com_kill"], err
+	return values["com_kill"], s.checkNoKillRuns(ctx)
+}
+
+// checkNoKillRuns follows a reading of the count, since the server counts a KILL before it has taken effect.
+// The first table is there only to fail for a user who would be shown no other user's statements.
+func (s session) checkNoKillRuns(ctx context.Context) error {
+	running, err := s.number(ctx, `SELECT COUNT(p.id) FROM (SELECT 1 FROM information_schema.innodb_sys_tables LIMIT 1) AS allowed
+		LEFT JOIN information_schema.processlist p ON p.info RLIKE '(?is)^[[:space:]]*(/[*].*[*]/[[:space:]]*)?kill'`)
+	switch {
+	case err != nil:
+		return fmt.Errorf("looking for a KILL that could end a wait for the standby, which needs GRANT PROCESS ON *.*: %w", err)
+	case running > 0:
+		return errors.New("a KILL is running, which could end a wait for the standby unseen, so no event is published until it is over")
+	}
+	return nil
 }

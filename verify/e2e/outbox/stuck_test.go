@@ -165,6 +165,38 @@ func TestNoEventIsPublishedBecauseAWaitForTheStandbyWasCancelled(t *testing.T) {
 	b.await(t, "late", 1, time.Minute)
 }
 
+// MariaDB counts a KILL as it begins, and this one then stalls in working out whom to kill. It could end any later wait unseen.
+func TestNoEventIsPublishedWhileAKillCouldEndTheWaitForTheStandby(t *testing.T) {
+	t.Parallel()
+	pair, err := localdb.NewPair(localdb.MariaDB)
+	check(t, err)
+	defer pair.Close()
+	check(t, pair.Primary.Create("billing"))
+	db, err := pair.Primary.Open("billing")
+	check(t, err)
+	defer db.Close()
+	box, err := outbox.Open(t.Context(), db)
+	check(t, err)
+	gate, err := db.Conn(t.Context())
+	check(t, err)
+	defer gate.Close()
+	ask := func(query string) error { return gate.QueryRowContext(t.Context(), query).Scan(new(int)) }
+	check(t, ask(`SELECT GET_LOCK('gate', 0)`))
+	go db.ExecContext(t.Context(), `KILL QUERY 1000000 * GET_LOCK('gate', 600)`)
+	for errors.Is(ask(`SELECT 1 FROM information_schema.processlist WHERE state = 'User lock'`), sql.ErrNoRows) {
+		time.Sleep(10 * time.Millisecond)
+	}
+
+	var b broker
+	add(t, db, box, outbox.Event{Topic: "booked", Key: "late"})
+	defer relay(box, b.publish)()
+	if time.Sleep(time.Second); len(b.payloads("late")) > 0 { // a slow machine can only make the test miss it
+		t.Error("an event was published on the strength of a wait that may have been cut short")
+	}
+	check(t, ask(`SELECT RELEASE_LOCK('gate')`))
+	b.await(t, "late", 1, 30*time.Second)
+}
+
 // Otherwise relays whose reads are slow could take the lease from each other for ever.
 func TestARelayPublishesWhatItHasReadThoughItsLeaseHasRunOut(t *testing.T) {
 	t.Parallel()
