@@ -141,6 +141,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 - [sql-stores](sql-stores.md): One row is both the lock and the record of duplicates.
 - [sql-recovery](sql-recovery.md): Where rosters, registers and vetoes are kept.
+- [a-standby-counts-once-it-has-applied](a-standby-counts-once-it-has-applied.md): In MariaDB and MySQL, the store looks for its write on the standby itself.
 - [sql-failover](sql-failover.md): Failing over to a synchronous standby loses nothing.
 - [handler-commits](handler-commits.md): A handler cannot commit its own transaction.
 - [hot-rows](hot-rows.md): Queueing for hot rows in the client, and taking a retry's locks in order.

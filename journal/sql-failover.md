@@ -19,7 +19,7 @@ PostgreSQL's lists no prepared transactions at all.
 | --- | --- | --- |
 | PostgreSQL | After `pg_cancel_backend` it reports success, with a warning. | It takes the warning for an error, and keeps `client_min_messages` from hiding it. |
 | PostgreSQL | It does not wait if `synchronous_commit` is low. | It sets that on connecting, and again after the handler. |
-| MariaDB | After `KILL QUERY`, a prepare, commit, rollback or insert reports success, and replication still shows as on. | It repeats its write until the server's count of `KILL` statements has stood still across one. |
+| MariaDB | After `KILL QUERY`, a prepare, commit, rollback or insert reports success, and replication still shows as on. | It [looks for its write on the standby](a-standby-counts-once-it-has-applied.md). |
 | MariaDB | After its time-out it goes on asynchronously. | It fails calls until replication shows as on again. |
 | MariaDB | With the default wait point, `AFTER_COMMIT`, `XA PREPARE` does not wait at all. | It follows every prepare and commit with an inspection. |
 
@@ -27,8 +27,7 @@ The first plan for MariaDB was to demand `AFTER_SYNC` and an endless time-out, a
 program that killed each kind of waiting statement ended that: all four returned success. The last row was found by accident, when a test of
 the old store never saw its prepare wait.
 
-One gap is known from reasoning, and has not been seen. MariaDB counts a `KILL` when it begins. One that was counted before an inspection began, and took
-effect only several round trips later, during its write, would go unseen.
+At first the store repeated its write until the server's count of `KILL` statements had stood still across one. That had [a gap](bugs/open-3-a-kill-that-is-counted-early.md).
 
 Four of these measures were removed in turn: PostgreSQL's write, its check of the warning, MariaDB's count of `KILL` statements, and its
 inspection after a prepare. `TestAFailoverUnderLoadKeepsEveryClaim` failed each time.

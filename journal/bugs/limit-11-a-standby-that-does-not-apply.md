@@ -1,9 +1,11 @@
 # limit-11. A standby that does not apply or sync is counted as holding votes
 
-**Open.** The review of the documents' warnings found it. A standby whose SQL thread has stopped goes on acknowledging, and nothing says so until a failover.
+**Fixed.** The review of the documents' warnings found it. A MariaDB or MySQL standby whose SQL thread had stopped, or that did not sync, went on acknowledging, and nothing said so until a failover.
 
-**Cause.** The store sees only the primary, which hears only from the standby's I/O thread.
+**Cause.** The store saw only the primary, which hears only from the standby's I/O thread.
 
-No fix has been tried. The store needs a connection to each standby, to check its settings and its SQL thread. That would also give warning of [sql-8](sql-8-held-parts-stop-a-standby.md) and [sql-403](sql-403-a-standby-with-a-filter.md).
+**Fix.** The store connects to each standby, and [counts one only once it has applied a change](../a-standby-counts-once-it-has-applied.md) and has the settings that keep it. That page has the options and the cost.
 
-**Test.** `TestNoVoteRestsOnAStandbyThatDoesNotApply`, which is marked as a known bug.
+**Tests.** `TestNoVoteRestsOnAStandbyThatCouldLoseIt` and `TestOneListedStandbyIsNeededAndIsEnough` (`store/mysql`).
+
+**PostgreSQL** has no filters, and its promotion applies all that was received. Its store does not connect to a standby, so it still trusts one that has `fsync = off` and says that it has synced.

@@ -1,15 +1,15 @@
 # sql-8. Two held parts stop a MariaDB standby, which goes on acknowledging
 
-**Open.** One of its two ways is fixed. `TestNeighboursInAUniqueIndexDoNotStopAStandby` shows the other, and is marked as a known bug. Plain XA stops the standby in the same way. The test has not stopped a MySQL 8.4 standby.
+**Fixed.** MariaDB's standby can still stop, as it does under plain XA, but no vote rests on it afterwards. The search of the SQL stores found it.
 
-**How it showed.** The standby applied neither of two commits, and could not be promoted. They remain in its relay log.
+**How it showed.** The standby applied neither of two commits, nor twenty later ones that were confirmed, and could not be promoted with them.
 
-**Cause.** The standby needs a lock that the primary did not. A held part has it, and that part's outcome is later in the log. One way is the scan of a table with no primary key. The other is the check of a unique key, which locks the next entry of the index. That entry can differ between the servers, since each purges deleted ones in its own time.
+**Cause.** The standby needs a lock that the primary did not. A held part has it, and that part's outcome is later in the log. One way is the scan of a table with no primary key. The other is the check of a unique key, which locks the next entry of the index. That entry can differ between the servers, since each purges deleted ones in its own time. The store saw only the acknowledgements, which went on.
 
-**Fix.** With a semi-synchronous standby, `Open` refuses a database that has a table with no primary key. The store looks again every two seconds, and stops voting if it finds one.
+**Fix.** With a semi-synchronous standby, the store refuses a table with no primary key. And [a standby counts only once it has applied a change](../a-standby-counts-once-it-has-applied.md). So the part that stops it gets no vote. The part that was held is still held there, and its commit is not reported as applied, so it is committed again after a failover.
 
-**Tests.** `TestAStandbyAppliesPartsThatChangeATableWithNoPrimaryKey` and `TestATableThatIsMadeLaterIsRefusedToo` (`store/mysql`).
+**Rejected.** Nothing that we found keeps the standby from stopping. The second transaction can be any program's, so holding one part at a time would not help. To refuse every table with a second unique key would refuse most schemas. To keep `XA PREPARE` out of the log would lose votes in a failover.
 
-**Cost.** Such tables need a key.
+**Tests.** `TestAStandbyThatStopsAtNeighboursInAUniqueIndexHasEveryVote`, `TestAStandbyAppliesPartsThatChangeATableWithNoPrimaryKey` and `TestAMigrationThatOpenWouldRefuseStopsTheVotesAtOnce` (`store/mysql`). The search's script was rerun in a copy that lists the standby and allows the refusals.
 
-**The limit.** The second way, which `TestAStandbyAppliesNeighboursInAUniqueIndexAsWellAsUnderPlainXA` shows. No store can prevent it. Only the first of the two transactions has to be a held part, and the second can be any program's, so holding one part at a time would not help. To refuse every table with a second unique key would refuse most schemas. Nor can the store see it: the primary hears only from the standby's I/O thread, which goes on working. It would need an account on each standby, and could then only stop the service. To keep `XA PREPARE` out of the log would avoid it, but a failover would then lose votes. To log held parts in a replication domain of their own would let an outcome overtake the transaction that waits, but would also let the standby apply two changes to one row in the wrong order, and would not help if both are held parts. The cure is for MariaDB to apply XA transactions differently.
+**Cost.** Such tables need a key. When its only standby stops, the service votes no until an operator rebuilds that or goes on without it.

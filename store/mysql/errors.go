@@ -9,9 +9,11 @@ import (
 // Server error numbers.
 const (
 	recordChanged    = 1020
+	unknownDatabase  = 1049
 	duplicateKey     = 1062
 	tableDenied      = 1142
 	columnDenied     = 1143
+	unknownTable     = 1146
 	engineError      = 1180
 	unknownVariable  = 1193
 	lockWaitTimeout  = 1205

@@ -52,8 +52,9 @@ type flavor struct {
 	filterSetting, filterTable string
 	removeFilters              string // a statement
 	countStandbys              string
-	loggedFlush                []step // see durably
-	killEndsWait               bool   // for the standby; likewise
+	logged                     func(statement string) []step // runs a change, and fails if the server has left it out of its log
+	showChannels               string                        // a statement, which gives a standby's row for each primary
+	standbyLacks               string                        // for each setting that only this flavor's standby needs, the assignment if it lacks it, or NULL
 
 	engineRule string // has the setting that keeps out other engines
 	// These are of a row of information_schema.processlist; see noteRunning and endStalled.

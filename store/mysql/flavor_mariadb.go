@@ -57,11 +57,14 @@ var mariaDB = &flavor{
 	removeFilters: setGlobal("replicate_do_db = '', GLOBAL replicate_ignore_db = '', GLOBAL replicate_do_table = '', GLOBAL replicate_ignore_table = '', " +
 		"GLOBAL replicate_wild_do_table = '', GLOBAL replicate_wild_ignore_table = ''"),
 	countStandbys: `(SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'Slaves_connected')`,
-	killEndsWait:  true,
-	loggedFlush: []step{do(`SET @keelwright_logged = @@last_gtid`), do(flush), {
-		text:    signalIf(`CAST(@keelwright_logged AS BINARY) = CAST(@@last_gtid AS BINARY)`),
-		refusal: errors.New("mysql: the standby is sent nothing of this database, so a failover would lose it: change binlog_do_db or binlog_ignore_db"),
-	}},
+	logged: func(statement string) []step {
+		return []step{do(`SET @keelwright_logged = @@last_gtid`), do(statement), {
+			text:    signalIf(`CAST(@keelwright_logged AS BINARY) = CAST(@@last_gtid AS BINARY)`),
+			refusal: errors.New("mysql: the standby is sent nothing of this database, so a failover would lose it: change binlog_do_db or binlog_ignore_db"),
+		}}
+	},
+	showChannels: `SHOW ALL SLAVES STATUS`,
+	standbyLacks: `IF(@@slave_skip_errors NOT IN ('', 'OFF'), 'slave_skip_errors = OFF', NULL)`,
 
 	engineRule:    "@@global.enforce_storage_engine",
 	queryID:       "query_id",
@@ -95,6 +98,9 @@ func requireOfMariaDB(r *surveyor) (grants []string) {
 	}
 	if !r.succeeds(`SELECT COUNT(body) FROM mysql.proc WHERE FALSE`) {
 		grants = append(grants, "SELECT ON mysql.proc")
+	}
+	if r.holds(`@@rpl_semi_sync_master_enabled`) && !r.isAllowed(r.flavor.showChannels) { // the standby inherits it
+		grants = append(grants, "SLAVE MONITOR ON *.*")
 	}
 	// The first query for each kind saves opening every table of a server that has none.
 	const fullTextFlag = 32

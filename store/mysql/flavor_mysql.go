@@ -61,7 +61,10 @@ var mySQL = &flavor{
 	removeFilters: "CHANGE REPLICATION FILTER REPLICATE_DO_DB = (), REPLICATE_IGNORE_DB = (), REPLICATE_DO_TABLE = (), REPLICATE_IGNORE_TABLE = (), " +
 		"REPLICATE_WILD_DO_TABLE = (), REPLICATE_WILD_IGNORE_TABLE = (), REPLICATE_REWRITE_DB = ();" + andConfigure,
 	countStandbys: `(SELECT COUNT(*) FROM information_schema.processlist WHERE command LIKE 'Binlog Dump%')`,
-	loggedFlush:   []step{do(flush)}, // no filter is allowed
+	logged:        func(statement string) []step { return []step{do(statement)} }, // no filter is allowed
+	showChannels:  `SHOW REPLICA STATUS`,
+	standbyLacks: `IF(@@replica_skip_errors NOT IN ('', 'OFF'), 'replica_skip_errors = OFF', NULL),
+		IF(@@replica_parallel_workers > 1 AND NOT @@replica_preserve_commit_order, 'replica_preserve_commit_order = ON', NULL)`,
 
 	engineRule: "@@disabled_storage_engines",
 	// A session's next migration is counted, so its id will do for a survey; see processStage.

@@ -172,7 +172,7 @@ func TestAStandbyIsNotSentTheStatementsOfWorkWhoseReadsLock(t *testing.T) {
 	}
 	sqltest.Check(t, beginJoined(t, open(t, db.DSN, logged), 1).Call(ctx, sqltest.Request(1, "")))
 
-	store := open(t, asUser(db, "clerk", requiredGrants(db)...), logged)
+	store := open(t, asUser(db, "clerk", append(requiredGrants(db), seesStandbys())...), logged)
 	sqltest.Check(t, store.DB(nil).Close())
 	if _, err := store.Begin(ctx, "yard", keelwright.WorkInfo{}); !strings.Contains(fmt.Sprint(err), "set binlog_format = ROW") {
 		t.Fatalf("Begin = %v", err)

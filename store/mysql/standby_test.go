@@ -3,7 +3,6 @@ package mysql_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -45,36 +44,9 @@ func TestAStandbyAppliesPartsThatChangeATableWithNoPrimaryKey(t *testing.T) {
 
 // The check of a unique key also locks the next entry of the index. On the primary that is a deleted one, which a reader
 // keeps from being purged. On the standby it is another held part's.
-// This is a stated limit: plain XA stops the standby too, and its SQL thread then says so.
-func TestAStandbyAppliesNeighboursInAUniqueIndexAsWellAsUnderPlainXA(t *testing.T) {
+// MariaDB's standby then stops for good, and is promoted with only what it has applied.
+func TestAStandbyThatStopsAtNeighboursInAUniqueIndexHasEveryVote(t *testing.T) {
 	t.Parallel()
-	ctx := t.Context()
-	a := sqltest.Request(1, `DELETE FROM berths WHERE id = 3`)
-	b := sqltest.Request(2, "DELETE FROM berths WHERE id = 1\nINSERT INTO berths VALUES (4, 10)")
-	ours := failOverAfter(t, func(db *sqltest.Database) {
-		store := open(t, db.DSN, runLines)
-		sqltest.Check(t, errors.Join(store.Prepare(ctx, a), store.Prepare(ctx, b), store.Commit(ctx, a.Part), store.Commit(ctx, b.Part)))
-	})
-	if ours == nil {
-		return
-	}
-	plain := failOverAfter(t, func(db *sqltest.Database) {
-		for i, req := range []keelwright.Request{a, b} {
-			conn, err := db.Conn(ctx)
-			sqltest.Check(t, err)
-			defer conn.Close()
-			run := func(script string) { sqltest.Check(t, runLines(ctx, conn, sqltest.Request(0, script))) }
-			run(fmt.Sprintf("XA START '%d'\n%s\nXA END '%[1]d'\nXA PREPARE '%[1]d'", i, req.Payload))
-			defer run(fmt.Sprintf("XA COMMIT '%d'", i))
-		}
-	})
-	if plain == nil || !strings.Contains(ours.Error(), "Lock wait timeout") {
-		t.Errorf("failing over says %v, and after plain XA %v", ours, plain)
-	}
-}
-
-// failOverAfter fails the test if a standby that can be promoted lacks either commit.
-func failOverAfter(t *testing.T, commitBoth func(*sqltest.Database)) error {
 	pair, ctx := dialect.Pair(t), t.Context()
 	db := pair.Database(t)
 	db.Do(`CREATE TABLE berths (id INT PRIMARY KEY, day INT UNIQUE)`, `INSERT INTO berths VALUES (1, 10), (2, 20), (3, 30)`)
@@ -91,12 +63,30 @@ func failOverAfter(t *testing.T, commitBoth func(*sqltest.Database)) error {
 	})
 	standby.Do(either(`SET GLOBAL innodb_max_purge_lag_wait = 0`, `DO SLEEP(2)`)) // waits for the purge
 
-	commitBoth(db)
-	if err := pair.FailOver(); err != nil {
-		return err
+	store := open(t, db.DSN, runLines)
+	a := sqltest.Request(1, `DELETE FROM berths WHERE id = 3`)
+	b := sqltest.Request(2, "DELETE FROM berths WHERE id = 1\nINSERT INTO berths VALUES (4, 10)")
+	sqltest.Eventually(t, "it votes for the first", func() bool { return store.Prepare(ctx, a) == nil })
+	voted, want := []keelwright.Part{a.Part}, int64(1)
+	if store.Prepare(ctx, b) == nil {
+		voted, want = append(voted, b.Part), 4
 	}
-	if ids := standby.Number(`SELECT SUM(id) FROM berths`); ids != 4 {
-		t.Errorf("the standby was promoted with ids that add up to %d, and not 4", ids)
+	for _, part := range voted {
+		_ = store.Commit(ctx, part) // it is repeated below
 	}
-	return nil
+	pair.Primary.Kill()
+	standby.Do(say(`STOP SLAVE`), say(`RESET SLAVE ALL`), `SET GLOBAL read_only = OFF`)
+	promoted := open(t, standby.DSN, runLines)
+	for _, part := range voted {
+		sqltest.Eventually(t, "the commit succeeds", func() bool {
+			err := promoted.Commit(ctx, part)
+			if errors.Is(err, keelwright.ErrLost) {
+				t.Fatal("the standby lacks a part that had voted prepared")
+			}
+			return err == nil
+		})
+	}
+	if ids := standby.Number(`SELECT SUM(id) FROM berths`); ids != want {
+		t.Errorf("after %d commits the ids add up to %d, and not %d", len(voted), ids, want)
+	}
 }

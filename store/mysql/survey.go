@@ -105,7 +105,7 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	r.noteRunning(last, s.busyLock("id"))
 	r.checkRequirements()
 	r.checkEngines()
-	if r.holds(`@@innodb_flush_method IN ('nosync', 'littlesync')`) {
+	if r.holds(neverSyncs) {
 		r.refuse("the server does not sync its files, so a power cut could lose a vote"+restart, "innodb_flush_method = O_DIRECT")
 	}
 	if r.holds(`@@` + s.flavor.semiSync("enabled")) {
@@ -125,6 +125,8 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	s.surveyed.Store(r.survey)
 	return r.survey, nil
 }
+
+const neverSyncs = `@@innodb_flush_method IN ('nosync', 'littlesync')`
 
 // A surveyor makes one. After an error it reads no more.
 type surveyor struct {
