@@ -9,7 +9,7 @@ import (
 )
 
 // A try may go on after a decline only if the service had no other work in it. A process counts only its own calls, and
-// each shard is another process. So the callers apply the rule across shards, by the receipts that they have.
+// each shard or replica is another process. So the callers apply the rule across them, by the receipts that they have.
 
 const declinedFurtherOn = "a handler's call of it was declined, and it had other work in the transaction"
 
@@ -30,11 +30,11 @@ func (t *Tally) addDeclines(began Mark, r Reply) {
 	t.failIfBeside(t.Declines[earlier:], t.Receipts)
 }
 
-// failIfBeside ends the try if a service has declined at one shard, and has work at another.
+// failIfBeside ends the try if a service has declined a call, and has other work.
 func (t *Tally) failIfBeside(declines []*protocol.Why, work []Receipt) {
 	for _, why := range declines {
 		for _, x := range work {
-			if x.Service != why.Service && protocol.WholeService(x.Service) == protocol.WholeService(why.Service) {
+			if protocol.WholeService(x.Service) == protocol.WholeService(why.Service) {
 				t.Fail(why)
 			}
 		}

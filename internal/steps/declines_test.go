@@ -15,7 +15,7 @@ func TestADeclineAtOneShardEndsATryWithWorkAtAnother(t *testing.T) {
 		t.Fatal(err, gateway.Failure)
 	}
 	for name, no := range map[string]Reply{"the caller's own": decline, "a handler's": passedOn} {
-		for service, ends := range map[string]bool{"billing": true, "billing.shard-2": true, "yard": false} {
+		for service, ends := range map[string]bool{"billing": true, "billing.shard-1": true, "billing.shard-2": true, "yard": false} {
 			work := Reply{Receipts: []Receipt{{service, 2, 2, 1}}}
 			var after, during, before Tally
 			after.Add(work)
