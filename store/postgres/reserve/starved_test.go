@@ -31,9 +31,10 @@ func TestAStarvedServerKeepsNoLockPastFiveGoodSeconds(t *testing.T) {
 		session := int(h.Number(`SELECT pid FROM pg_stat_activity WHERE application_name = 'starved' ORDER BY query_start DESC LIMIT 1`))
 		var starving sync.WaitGroup
 		starving.Go(func() {
-			for began := time.Now(); pause > 0 && time.Since(began) < 5*time.Second && syscall.Kill(session, syscall.SIGSTOP) == nil; {
+			for began, lives := time.Now(), true; pause > 0 && time.Since(began) < 5*time.Second; {
+				lives = lives && syscall.Kill(session, syscall.SIGSTOP) == nil // the store may end a session whose batch is overdue
 				time.Sleep(pause)
-				_ = syscall.Kill(session, syscall.SIGCONT) // it may have ended
+				lives = lives && syscall.Kill(session, syscall.SIGCONT) == nil
 				time.Sleep(time.Millisecond)
 			}
 		})
