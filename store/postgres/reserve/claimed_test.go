@@ -301,6 +301,30 @@ func TestNewClaimsGiveWayToAnOutcomeThatWaitsForAClaim(t *testing.T) {
 	h.ok(h.commit(2), h.abort(1), h.send(4, "3"))
 }
 
+// Each abort marks the first quay that is not marked yet. In the trials that is quay 0, and afterwards another part's.
+func TestAbortsDoNotWaitForEachOthersClaims(t *testing.T) {
+	const markNext = `UPDATE quays SET n = 0 WHERE id = (SELECT id FROM quays WHERE n > 0 AND id <> $1 ORDER BY id > 0, id < $1, id LIMIT 1)`
+	for name, c := range map[string]struct{ schema, cancel string }{
+		"a Cancel": {``, markNext},
+		"a trigger": {`CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + strings.ReplaceAll(markNext, "$1", "OLD.id") + `; RETURN NULL; END';
+			CREATE TRIGGER mark AFTER DELETE ON quays FOR EACH ROW EXECUTE FUNCTION mark()`, `SELECT $1::int`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, mark := emptyHarbor(t), &reserve.Custom{Name: "mark", Cancel: c.cancel}
+			h.Do(quayTable+`;`+c.schema, `INSERT INTO quays VALUES (0, 7)`)
+			h.serve(func(hold *reserve.Hold, id string) { claimQuay(hold, id); hold.Run(mark, id) }, quays, mark)
+			h.ok(h.send(1, "1"), h.send(2, "2"), h.send(3, "3"), h.send(4, "4"), h.abort(4))
+			for _, n := range []int{1, 2, 1} { // these wait only for the third, which may yet commit
+				h.want(h.abort(n), keelwright.ErrConflict, heldNow)
+			}
+			h.ok(h.abort(3))
+			h.want(h.try(`UPDATE quays SET n = 8 WHERE id = 1`), errFailed, heldNow)
+			h.ok(h.abort(2), h.abort(1), h.send(5, "5"))
+			h.wantNumber(`SELECT sum(id) FROM quays`, 5)
+		})
+	}
+}
+
 func TestDeferredKeysAreGuardedForServicesWithTheirOwnRolesAndSchemas(t *testing.T) {
 	yard, port := emptyHarbor(t), emptyHarbor(t)
 	services := []*harbor{yard, port}

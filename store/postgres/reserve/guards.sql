@@ -51,6 +51,7 @@ CREATE OR REPLACE FUNCTION {{.Schema}}.keelwright_parse_{{.Name}}{{template "par
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
 DECLARE
 	keelwright_callers text;
+	keelwright_holder bytea;
 BEGIN
 	{{- with .Effect}}
 	{{- template "let a copy of the store pass" $}}
@@ -70,9 +71,16 @@ BEGIN
 	-- The regclass has the session plan this again when the table is altered.
 	IF {{literal .Table}}::regclass IS NOT NULL AND TG_OP = 'UPDATE'{{range .Key}} AND NEW.{{.Column}} = OLD.{{.Column}}{{end}} THEN
 		{{- if eq .Kind "claim"}}
-		IF EXISTS ({{template "other holders" .}} AND {{template "may yet abort"}}) THEN
-			{{template "refuse change" .}};
-		END IF;
+		FOR keelwright_holder IN {{template "other holders" .}} AND {{template "may yet abort"}} LOOP
+			IF current_setting('keelwright.step', true) IS DISTINCT FROM 'cancel' THEN
+				{{template "refuse change" .}};
+			-- An abort waits, unless the row's own abort is waiting for it, perhaps through others. The batch notes each such wait from this message.
+			ELSIF NOT EXISTS (WITH RECURSIVE awaited (part) AS (SELECT keelwright_holder UNION SELECT h.part FROM awaited a, keelwright_held h
+					WHERE EXISTS (SELECT FROM keelwright_locks l WHERE l.key = {{template "key of abort's wait"}} AND l.part = a.part OFFSET 0))
+				SELECT FROM awaited a WHERE encode(a.part, 'hex') = current_setting('keelwright.part', true)) THEN
+				{{template "refuse change" .}} || ' (part ' || encode(keelwright_holder, 'hex') || ')';
+			END IF;
+		END LOOP;
 		{{- else}}
 		IF current_setting('keelwright.batch_of', true) <> '' THEN -- no part can come between a batch's read and its write
 			IF {{literal .Table}}::regclass IS NOT NULL AND NEW.{{.Column}} < OLD.{{.Column}} AND current_setting('keelwright.step', true) = 'reserve'
@@ -300,7 +308,7 @@ RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' 
 
 {{/* A query for the uses by which other parts hold the row OLD. More conditions can follow. */}}
 {{- define "other holders" -}}
-SELECT FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w, (SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
+SELECT uses.part FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w, (SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
 	WHERE {{literal .Table}}::regclass IS NOT NULL AND {{template "is another part"}}
 	AND CASE WHEN TG_OP = 'TRUNCATE' OR {{template "matches" .}} THEN NOT {{template "has another origin" .}} END
 {{- end}}
