@@ -62,14 +62,22 @@ type AbortedError struct {
 	Service string // the service that caused it, if one did
 	Reason  string // in that service's words
 	Err     error  // what the function of [Client.Run] returned, if that was the cause
+
+	// Unanswered names a service from which a joined call got no answer, if there is one. Whatever joined is undone.
+	// But if a server without Keelwright ran that call, its work stays.
+	Unanswered string
 }
 
 func (e *AbortedError) Error() string {
+	what := "transaction aborted, nothing was applied: "
+	if e.Unanswered != "" {
+		what = "transaction aborted, and an unanswered call of " + printable.String(e.Unanswered) + " is undone unless a server without Keelwright ran it: "
+	}
 	switch {
 	case e.Err != nil:
-		return "transaction aborted, nothing was applied: " + e.Err.Error()
+		return what + e.Err.Error()
 	case e.ID == ID{}:
-		return "transaction aborted, nothing was applied: " + explain(e.Cause, e.Service, e.Reason)
+		return what + explain(e.Cause, e.Service, e.Reason)
 	}
 	return fmt.Sprintf("transaction %s aborted, nothing was applied: %s", e.ID, explain(e.Cause, e.Service, e.Reason))
 }
@@ -108,6 +116,8 @@ type UnknownError struct {
 func (e *UnknownError) Error() string {
 	if errors.Is(e.Err, ErrKeyReused) {
 		return fmt.Sprintf("nothing of this request was applied, since %v: give each request a key of its own, and repeat it with the same payloads", e.Err)
+	} else if errors.Is(e.Err, ErrEscaped) {
+		return fmt.Sprintf("an earlier try with this key may have committed, and %v", e.Err)
 	} else if e.ID == (ID{}) {
 		return fmt.Sprintf("an earlier try with this key may have committed (%v): try again with the same key", e.Err)
 	}

@@ -34,7 +34,7 @@ func (x *stepJob) Value(key any) any {
 		x.call = new(Call)
 		x.call.init(x.host, x.Entered, x.Service, WorkInfo(x.Info))
 		if x.call.setWork(x.work); x.ended { // the handler has kept its context
-			x.call.scope.close()
+			x.call.scope.close(context.Background())
 		}
 	}
 	return &x.call.scope

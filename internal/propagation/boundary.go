@@ -88,11 +88,12 @@ func (b *Boundary) Join(ctx context.Context, handler func(context.Context) error
 type Answer struct {
 	Success  bool  // and not with a status such as 404
 	Failure  error // if it is a server error
+	Given    bool  // by a server, and not by a proxy or a client that got none
 	Unjoined error // the failure if the request never joined
 }
 
-// Serve has the server answer the request, and then ends the call. It returns the value for [ReceiptsHeader].
-func (b *Boundary) Serve(request context.Context, call *keelwright.Call, serve func(context.Context) Answer) (receipts string) {
+// Serve has the server answer the request, and then ends the call. Even after a panic, it gives send the value for [ReceiptsHeader].
+func (b *Boundary) Serve(request context.Context, call *keelwright.Call, send func(receipts string), serve func(context.Context) Answer) {
 	b.mu.Lock()
 	b.call = call
 	b.mu.Unlock()
@@ -100,10 +101,9 @@ func (b *Boundary) Serve(request context.Context, call *keelwright.Call, serve f
 	defer func() {
 		// A caller that has hung up will get no receipt, so the locks can go now.
 		r, _ := call.End(cmp.Or(b.close(answer), request.Err())) // the receipts carry any error to the caller
-		receipts = base64.RawURLEncoding.EncodeToString(r)
+		send(base64.RawURLEncoding.EncodeToString(r))
 	}()
 	answer = serve(sdk.WithClientName(request, call.Client()))
-	return ""
 }
 
 // close returns why the call's work does not count, or nil if it does. Nothing can join afterwards.

@@ -41,11 +41,6 @@ func NewRoute(ctx context.Context, scope *keelwright.Scope, service string) *Rou
 	return r
 }
 
-// Ticket signs the slot too, so that nobody on the way can send the call to another shard's fence.
-func (r *Route) Ticket(request string) (string, error) {
-	return r.scope.Ticket(shard.Address(r.service, r.slot), request)
-}
-
 // SetHeaders gives the next try its headers.
 func (r *Route) SetHeaders(ticket string, set func(name, value string)) {
 	set(TicketHeader, ticket)

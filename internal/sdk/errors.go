@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -70,8 +71,14 @@ func WhyNot(err error) *protocol.Why {
 type CallError struct {
 	Service string
 	Err     error
+	Stray   steps.Stray // unless it was refused
 }
 
 func (e *CallError) Error() string { return e.Err.Error() }
 
 func (e *CallError) Unwrap() error { return e.Err }
+
+// Sending is set by the root package, and takes a *keelwright.Scope. It notes that a call which has its ticket is about to
+// leave the process. It returns the context in which to send it, and what to call once the scope has been told its end.
+// The scope calls hurry if it wants the call's end, and its code is no longer waiting for that.
+var Sending func(ctx context.Context, scope any, service string, hurry func()) (_ context.Context, ended func())

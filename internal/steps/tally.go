@@ -13,6 +13,7 @@ type Tally struct {
 	Failure  *protocol.Why   // the first that keeps the try from committing
 	Conflict bool            // if the try fails, another may do better
 	Declines []*protocol.Why // those that a process let pass, since it had run no other call; see declines.go
+	Stray    Stray           // only with a Failure
 }
 
 // Add takes in the reply to a call that overlapped no other.
@@ -23,6 +24,7 @@ func (t *Tally) AddSince(began Mark, r Reply) {
 	if r.Fatal {
 		t.Fail(r.Failure)
 	}
+	t.NoteStray(strayOf(r.Failure))
 	t.addDeclines(began, r)
 	t.Conflict = t.Conflict || r.Conflict
 	for _, x := range r.Receipts {

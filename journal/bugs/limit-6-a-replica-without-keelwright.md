@@ -1,9 +1,12 @@
-# limit-6. A joined call to a replica without Keelwright is told *aborted*, and its write stays
+# limit-6. A joined call to a replica without Keelwright was told that nothing was applied
 
-**Open.** The review of the documents' warnings found it. A rolling deployment of a service's first release with Keelwright is enough.
+**Fixed.** The review of the documents' warnings found it. During a rolling deployment, three tries of one keyed order were each told *aborted*, and left three invoices.
 
-**Cause.** A joined request differs only in headers, which a plain server ignores.
+**Cause.** A plain server ignores a joined request's headers, and a reply with no receipt was taken for any other failure. After a lock conflict, `Run` itself sent the request again.
 
-**What a fix needs.** A form of request that a plain server rejects, in four languages and gRPC. None has been tried. A prefix on the path upsets proxies that route by it, and TypeScript's routes. Node refuses an unknown method before any middleware. A probe may reach another replica. Short of that, success with no receipt could get an error of its own.
+**Fix.** Such a try is never repeated. If a server answered, the error is `ErrEscaped`. If none did, the abort names the service in `Unanswered`. The first write still happens, and [the design](../calls-with-no-receipt.md) says why no form of request prevents that.
+The script that first showed the bug sends its order three times whatever it is told. A copy that tries again only after an abort sends it once.
 
-**Test.** `TestAnAbortedCallLeavesNothingAtAReplicaWithoutKeelwright`, which is marked.
+**Tests.** `plain_server_test.go` (`verify/e2e/middleware`), and the conformance case "a call with no receipt fails its try".
+
+**Cost.** A proxy's own answer, such as 401 or 429, gets the new error too. A try that has lost a conflict waits for its other calls, and is not repeated if one stays unanswered, as after an `AbortSignal` or a Java interrupt.

@@ -90,6 +90,7 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 	setHeaders(request.Header, call.Headers)
 	for ; ; request.Close = true { // on one connection, every try would reach the same process
 		called := stream.Request{Op: "called", Scope: s.Token, Call: call.Call}
+		status = 0
 		try := request.Clone(context.Background())
 		try.Body, try.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		response, err := http.DefaultTransport.RoundTrip(try)

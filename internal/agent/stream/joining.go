@@ -69,10 +69,9 @@ func refusal(err error) *Message {
 
 // An outgoing is an HTTP call that the library is making.
 type outgoing struct {
+	*propagation.Outgoing
 	service string
-	route   *propagation.Route
-	ticket  string
-	done    func(keelwright.Receipts, error) // nil once it has been called
+	ended   bool
 }
 
 // call gives the headers for an HTTP call. From now on the try cannot commit without that call's receipts.
@@ -89,24 +88,22 @@ func (s *scope) call(r *pending) *Message {
 	caller := keelwright.From(s.ctx)
 	op := OpFor(r.Service, nil)
 	r.Service = op.Service
-	route := propagation.NewRoute(keelwright.By(s.ctx, op.By), caller, r.Service)
-	done := caller.Calling()
-	ticket, err := route.Ticket(r.Request.Request)
+	call, err := propagation.Begin(keelwright.By(s.ctx, op.By), caller, r.Service, r.Request.Request, func() {})
 	if err != nil {
-		done(nil, err)
 		return &Message{Error: callError(r.Service, err)}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	o := &outgoing{service: r.Service, route: route, ticket: ticket, done: done}
+	o := &outgoing{Outgoing: call, service: r.Service}
 	s.calls = append(s.calls, o)
+	s.unended.Add(1)
 	return o.next(&Message{Call: uint64(len(s.calls))}, s.owner.ShardHosts)
 }
 
 // next adds what the library needs for the call's next try.
 func (o *outgoing) next(m *Message, hosts ShardHosts) *Message {
 	m.Headers = map[string]string{}
-	o.route.SetHeaders(o.ticket, func(name, value string) { m.Headers[name] = value })
+	o.SetHeaders(o.Ticket, func(name, value string) { m.Headers[name] = value })
 	m.Host = hosts.of(o.service, m.Headers[propagation.ShardHeader])
 	return m
 }
@@ -115,24 +112,55 @@ func (o *outgoing) next(m *Message, hosts ShardHosts) *Message {
 func (s *scope) called(r *pending) *Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r.Call == 0 || r.Call > uint64(len(s.calls)) || s.calls[r.Call-1].done == nil {
+	o, reply := s.callOf(r.Request)
+	if o == nil {
 		return &Message{Error: malformed("the scope has no call %d in progress", r.Call)}
 	}
-	o := s.calls[r.Call-1]
-	reply := propagation.Reply{Receipts: r.Receipts, Refusal: propagation.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
-	if r.Status != 0 {
-		reply.Answer = propagation.AnswerOf(r.Status)
-	}
-	if o.route.Again(reply) {
+	if o.Again(reply) {
 		return o.next(&Message{Again: true}, s.owner.ShardHosts)
 	}
 	if reply.Refusal == propagation.Unavailable {
 		s.pass.noteBusy(o.service)
 	}
-	receipts, err := reply.Outcome(o.service)
-	o.done(receipts, err)
-	if o.done = nil; err != nil {
+	if err := s.endCall(o, reply, nil); err != nil {
 		return &Message{Error: callError(o.service, err)}
 	}
 	return &Message{}
+}
+
+func (s *scope) endCall(o *outgoing, reply propagation.Reply, givenUp error) error {
+	o.ended = true
+	s.unended.Add(-1)
+	return o.End(reply, givenUp)
+}
+
+// callOf returns the call that a called is about, if that is in progress, and its reply. The lock is held.
+func (s *scope) callOf(r *Request) (*outgoing, propagation.Reply) {
+	reply := propagation.Reply{Receipts: r.Receipts, Refusal: propagation.Refusal(r.Refusal), Err: errors.New(cmp.Or(r.Detail, "no detail was given"))}
+	if r.Status != 0 {
+		reply.Answer = propagation.AnswerOf(r.Status)
+	}
+	if r.Call == 0 || r.Call > uint64(len(s.calls)) || s.calls[r.Call-1].ended {
+		return nil, reply
+	}
+	return s.calls[r.Call-1], reply
+}
+
+var errGivenUp = errors.New("the caller of another service stopped waiting for it")
+
+// called also takes the reply to a call that has been given up, or has outlasted its scope. That try has failed, but
+// only the reply can show that another is safe.
+func (c *connection) called(r *Request) *Error {
+	if r.Error == nil && c.scopes.find(r.Scope) != nil {
+		return c.within(r, (*scope).called)
+	}
+	if s := c.scopes.findCalling(r.Scope); s != nil && s.owner == c {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if o, reply := s.callOf(r); o != nil {
+			_ = s.endCall(o, reply, errGivenUp) // nobody is waiting for it
+		}
+	}
+	c.reply(r, &Message{Error: scopeEnded(r)}) // to reject it would end a joined request that has yet to get its receipts
+	return nil
 }

@@ -159,8 +159,8 @@ func TestProtocol(t *testing.T) {
 		r := greet(t, yard)
 		answered := func(status string) error {
 			_, err := cluster.Client().Run(t.Context(), func(ctx context.Context) error {
-				return propagation.Call(ctx, keelwright.From(ctx), "yard", "GET /", func(_ *propagation.Route, ticket string) propagation.Reply {
-					scope := r.ask(`{"id":2,"op":"join","ticket":%q,"request":"GET /"}`, ticket).Scope
+				return propagation.Call(ctx, keelwright.From(ctx), "yard", "GET /", func(call *propagation.Outgoing) propagation.Reply {
+					scope := r.ask(`{"id":2,"op":"join","ticket":%q,"request":"GET /"}`, call.Ticket).Scope
 					ended := r.ask(`{"id":3,"op":"end","scope":%q%s}`, scope, status)
 					return propagation.Reply{Receipts: ended.Headers[propagation.ReceiptsHeader]}
 				})

@@ -18,6 +18,7 @@ KINDS = {
     keelwright.UnknownOutcomeError: "unknown",
     keelwright.UnappliedError: "unapplied",
     keelwright.UsageError: "protocol",
+    keelwright.CallError: "call",
 }
 
 

@@ -171,8 +171,37 @@ class Boundary(Routes):
             return []
 
         for client in self.serve_wsgi(route), self.serve_asgi(self.ours(Response())):
-            self.check_aborts(get(client), "sent no receipt.*wrap its handler with @keelwright.joined")
+            with self.assertRaisesRegex(keelwright.CallError, "sent no receipt.*wrap its handler with @keelwright.joined"):
+                self.kw.run(get(client))
             self.assertEqual(client.get("/").status_code, 200)
+
+    def test_a_conflict_is_tried_again_though_it_has_cancelled_another_call(self) -> None:
+        arrived, cancelled = threading.Event(), threading.Event()
+
+        def charge_slowly(tx: Handle) -> None:
+            arrived.set()
+            cancelled.wait(10)
+            self.charge(tx)
+
+        def lose(_tx: Handle) -> None:
+            raise keelwright.Conflict("lost")
+
+        slow = self.serve_wsgi(self.wsgi(charge_slowly)).base_url
+        loser = self.serve_wsgi(keelwright.wsgi.Middleware(self.wsgi(lose), self.vessel.kw), bare=True).base_url
+
+        async def calls(tx: Transaction) -> None:
+            async with (
+                httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("billing")) as billing,
+                httpx.AsyncClient(transport=keelwright.httpx.AsyncTransport("vessel")) as vessel,
+                asyncio.TaskGroup() as group,
+            ):
+                group.create_task(billing.get(slow, **joining(tx))).add_done_callback(lambda _: cancelled.set())
+                if not cancelled.is_set():
+                    await asyncio.to_thread(arrived.wait, 10)
+                    (await vessel.get(loser, **joining(tx))).raise_for_status()
+
+        self.kw.run(lambda tx: asyncio.run(calls(tx)), read_your_writes=True)
+        self.assertEqual(notes(), ["invoice"])
 
     def test_a_wrapped_handler_with_no_middleware_is_not_run(self) -> None:
         with self.assertRaisesRegex(keelwright.UsageError, "keelwright.wsgi.Middleware"):

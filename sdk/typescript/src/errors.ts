@@ -30,7 +30,10 @@ export class KeelwrightError extends Error {
 }
 
 /** No service applies its part. If your function threw, `cause` is what it threw. */
-export class AbortedError extends KeelwrightError {}
+export class AbortedError extends KeelwrightError {
+  /** A service from which a joined call got no answer. If a server without Keelwright ran that call, its work stays. */
+  unanswered?: string;
+}
 
 /** Nothing happened, and nothing will. Try again later. */
 export class RefusedError extends KeelwrightError {
@@ -55,7 +58,7 @@ export class UnappliedError extends KeelwrightError {
   result!: Result;
 }
 
-/** A step or a joined call has failed. */
+/** A step or a joined call has failed. From `run` itself: a server answered a call without joining, so what it did stays, though the try has not committed. */
 export class CallError extends KeelwrightError {}
 
 /** The code has outlived its part in the transaction, and none of what it does now is kept. */
@@ -77,7 +80,7 @@ export class Conflict extends Error {
 export function errorOf(wire: WireError, options?: ErrorOptions): KeelwrightError {
   switch (wire.kind) {
     case "aborted":
-      return new AbortedError(wire, options);
+      return Object.assign(new AbortedError(wire, options), { unanswered: wire.unanswered });
     case "refused":
       return Object.assign(new RefusedError(wire), { retryAfterMs: wire.retryAfterMs ?? 0 });
     case "invalid":
@@ -85,7 +88,7 @@ export function errorOf(wire: WireError, options?: ErrorOptions): KeelwrightErro
     case "unapplied":
       return Object.assign(new UnappliedError(wire), { services: wire.services ?? [] });
     case "call":
-      return new CallError(wire);
+      return new CallError(wire, options);
     case "ended":
       return new EndedError(wire);
     case "protocol":

@@ -29,19 +29,23 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
     for (const [name, value] of Object.entries(next.headers ?? {})) headers.set(name, value);
     const target = next.host ? new URL(`${url.protocol}//${next.host}${url.pathname}${url.search}`) : url;
     let response: Response | undefined;
-    let outcome: object;
+    let outcome: { receipts?: string; refusal?: string | null; status?: number; detail?: string };
+    scope.unanswered.set(call, service);
     try {
       const sent = await base(target, { ...init, method: request.method, signal: request.signal, headers, body, redirect: "manual" });
       const content = Buffer.from(await sent.arrayBuffer());
       const receipts = sent.headers.get(receiptsHeader);
       if (receipts && sent.body && !isWhole(sent, content)) throw new Error("its reply may have been cut: have the proxy keep Content-Length");
-      outcome = receipts ? { receipts, status: sent.status } : { refusal: sent.headers.get(refusalHeader), detail: `${sent.status}: ${content.subarray(0, 512)}` };
+      outcome = receipts ? { receipts, status: sent.status } : { refusal: sent.headers.get(refusalHeader), status: sent.status, detail: `${sent.status}: ${content.subarray(0, 512)}` };
       if (receipts) response = withoutReceipts(sent, content);
     } catch (error) {
       outcome = { detail: describe((error as Error)?.cause ?? error) }; // fetch's own message is only "fetch failed"
     }
+    if (outcome.receipts || outcome.refusal) scope.unanswered.delete(call);
+    // A call that has outlasted its function must not count, but the agent tries that again only if it knows the answer.
+    const error = scope.ended ? { reason: "its caller has returned" } : undefined;
     // The agent answers with an error, or with again, unless there were receipts.
-    next = await link.ask({ op: "called", scope: token, call, ...outcome });
+    next = await link.ask({ op: "called", scope: token, call, error, ...outcome });
     if (!next.again) return response!;
     headers.set("connection", "close"); // some servers drop a refusal's own header, and the same process would get every try
   }

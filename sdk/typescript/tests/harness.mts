@@ -6,7 +6,7 @@ import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, beforeEach, type TestContext } from "node:test";
 
-import { AbortedError, Decline, type Handle, Keelwright, type Options, outside, type Transaction } from "keelwright";
+import { AbortedError, CallError, Decline, type Handle, Keelwright, type Options, outside, type Transaction } from "keelwright";
 import { Pool } from "keelwright/pg";
 import type pg from "pg";
 
@@ -22,7 +22,7 @@ export const notes = async () => (await plainly("SELECT note FROM notes ORDER BY
 export const applied = { readYourWrites: true };
 export const call = (tx: Handle, url: string | Request, init?: RequestInit) => tx.fetch("billing", url, init);
 export const outcomeOf = (code: (tx: Transaction) => unknown, by = kw) =>
-  by.run(code, applied).then(() => "committed", (error) => (error instanceof AbortedError ? "aborted" : Promise.reject(error)));
+  by.run(code, applied).then(() => "committed", (error) => (error instanceof AbortedError ? "aborted" : error instanceof CallError ? "no receipt" : Promise.reject(error)));
 
 await plainly("CREATE TABLE IF NOT EXISTS notes (note text)");
 beforeEach(() => plainly("DELETE FROM notes"));

@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import express from "express";
 import fastify from "fastify";
-import { Decline, type Handle, Keelwright, ordinary } from "keelwright";
+import { Conflict, Decline, type Handle, Keelwright, ordinary } from "keelwright";
 
 import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf } from "./harness.mjs";
 
@@ -84,7 +84,7 @@ test("a framework that hides its handler's promise commits all of the handler or
     return new Response("");
   });
   const url = await listen(t, app().use((request, response) => void route(request, response)));
-  assert.deepEqual(await Promise.all([outcomeOf((tx) => call(tx, `${url}/early`)), once(events, "done")]), ["aborted", []]);
+  assert.deepEqual(await Promise.all([outcomeOf((tx) => call(tx, `${url}/early`)), once(events, "done")]), ["no receipt", []]);
   assert.deepEqual(await notes(), []);
   await checkJoined((tx) => call(tx, url), ["invoice", "ledger"]);
 });
@@ -95,7 +95,7 @@ test("middleware that answers for a handler which is still running commits nothi
     events.once("halfway", () => response.sendStatus(202));
     next();
   }, noting("half", () => (events.emit("halfway"), sleep(50, new Response(""))))));
-  assert.equal(await outcomeOf((tx) => call(tx, url).catch(() => {})), "aborted");
+  assert.equal(await outcomeOf((tx) => call(tx, url).catch(() => {})), "no receipt");
   assert.deepEqual(await notes(), []);
 });
 
@@ -125,7 +125,7 @@ for (const [how, first] of Object.entries({
     });
     t.after(() => server.close());
     const url = await server.listen({ host: "127.0.0.1", port: 0 });
-    assert.deepEqual([await outcomeOf((tx) => call(tx, url).catch(() => {})), await notes()], ["aborted", []]);
+    assert.deepEqual([await outcomeOf((tx) => call(tx, url).catch(() => {})), await notes()], [how === "failed" ? "aborted" : "no receipt", []]);
     assert.match(String(refusal), /has run a joined handler already/);
   });
 }
@@ -137,7 +137,24 @@ test("the wrapper cannot be used as middleware", async (t) => {
 
 test("a ticket that reaches a route with no wrapper gets no receipt, and the error says what to add", async (t) => {
   const url = await listen(t, app().use((_, response) => void response.end()));
-  await assert.rejects(kw.run((tx) => call(tx, url).catch(() => {})), { name: "AbortedError", message: /no receipt.*wrap/ });
+  await assert.rejects(kw.run((tx) => call(tx, url).catch(() => {})), { name: "CallError", message: /no receipt.*wrap/ });
+});
+
+test("a conflict is tried again though another call was under way", async (t) => {
+  const events = new EventEmitter();
+  const plain = await listen(t, app().use((_, response) => {
+    events.once("returned", () => response.set("keelwright-refusal", "conflict").sendStatus(409));
+    events.emit("arrived");
+  }));
+  const url = await listen(t, app().use("/lose", noting("lost", () => Promise.reject(new Conflict()))).use(noting("a")));
+  let tries = 0;
+  await checkJoined(async (tx) => {
+    if (++tries > 1) return void (await call(tx, url));
+    const slow = call(tx, plain);
+    await once(events, "arrived");
+    await Promise.all([slow, call(tx, `${url}/lose`).then(() => Promise.reject(new Error("status 500")))])
+      .finally(() => setImmediate(() => events.emit("returned")));
+  }, ["a"]);
 });
 
 test("middleware is outside the transaction", async (t) => {

@@ -138,7 +138,7 @@ func TestAServerWithNoMiddlewareWritesNothing(t *testing.T) {
 	server := httptest.NewServer(joined(func(_ http.ResponseWriter, r *http.Request) { _ = record(r.Context(), db, "a") }))
 	defer server.Close()
 	billing := w.dial(t, "billing", server.Listener.Addr().String())
-	w.wantError(w.run(func(ctx context.Context) error { return billing(ctx, "") }), keelwright.ErrAborted, "give it Keelwright's middleware")
+	w.wantError(w.run(func(ctx context.Context) error { return billing(ctx, "") }), keelwright.ErrEscaped, "give it Keelwright's middleware")
 	w.want(&service{db: db}, "")
 }
 

@@ -11,16 +11,6 @@ import (
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 )
 
-func TestAnAbortedCallLeavesNothingAtAReplicaWithoutKeelwright(t *testing.T) {
-	knownbug.Fails(t, "limit-6")
-	w := newWorld(t, httpProtocol)
-	billing := w.start("billing", 1, record)
-	older := w.dial(t, "billing", w.listen(t, nil, func(_ context.Context, order string) error { return record(outside, billing.db, order) }, func(string) {}))
-	if err := w.run(func(ctx context.Context) error { return older(ctx, "a") }); errors.Is(err, keelwright.ErrAborted) {
-		w.want(billing, "")
-	}
-}
-
 func TestAKeptOutsideContextCannotWriteForATry(t *testing.T) {
 	knownbug.Fails(t, "open-12")
 	w := newWorld(t, httpProtocol)

@@ -172,13 +172,17 @@ func TestACallWithNoReceiptAbortsEvenIfItsErrorIsIgnored(t *testing.T) {
 			failures["panic"] = yard.call
 		}
 		for order, call := range failures {
+			want := keelwright.ErrAborted
+			if order == "bare" {
+				want = keelwright.ErrEscaped
+			}
 			w.wantError(w.run(func(ctx context.Context) error {
 				check(yard.call(ctx, "tea"))
 				ctx, hangUp = context.WithCancel(ctx)
 				defer hangUp()
 				_ = call(ctx, order)
 				return nil
-			}), keelwright.ErrAborted, "sent no receipt")
+			}), want, "sent no receipt")
 			w.want(yard, "")
 		}
 	})

@@ -62,14 +62,15 @@ var joiningCases = []testCase{
 		t.succeed(t.a, run(call(second, t.b.url(), t.add("x"), t.conflictOnce())))
 		t.wantCount("x", 1, second)
 	}},
-	{"joining: a call with no receipt aborts, even if its error is ignored", func(t *trial) {
+	{"joining: a call with no receipt fails its try, even if its error is ignored", func(t *trial) {
 		plain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 		defer plain.Close()
 		hangsUp := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 		defer hangsUp.Close()
-		for _, url := range []string{plain.URL + "/", hangsUp.URL + "/"} {
-			t.refuse(t.a, run(t.add("x"), try(call(native, url))), stream.Aborted)
-			t.refuse(t.peer, run(call(first, t.a.url(), t.add("x"), try(call(native, url)))), stream.Aborted)
+		// What a server without Keelwright has done stays, so its caller is not told of an abort.
+		for url, kind := range map[string]string{plain.URL + "/": stream.Call, hangsUp.URL + "/": stream.Aborted} {
+			t.refuse(t.a, run(t.add("x"), try(call(native, url))), kind)
+			t.refuse(t.peer, run(call(first, t.a.url(), t.add("x"), try(call(native, url)))), kind)
 		}
 		t.wantCount("x", 0, first)
 	}},

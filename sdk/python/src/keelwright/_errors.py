@@ -18,6 +18,9 @@ class KeelwrightError(Exception):
 class AbortedError(KeelwrightError):
     """No service applies its part. If your function raised an exception, that is the __cause__."""
 
+    unanswered: str | None = None
+    """A service from which a joined call got no answer. If a server without Keelwright ran that call, its work stays."""
+
 
 class RefusedError(KeelwrightError):
     """Nothing happened, and nothing will. Try again later."""
@@ -47,7 +50,10 @@ class UnappliedError(KeelwrightError):
 
 
 class CallError(KeelwrightError):
-    """A step or a joined call has failed."""
+    """A step or a joined call has failed.
+
+    From run itself: a server answered a call without joining, so what it did stays, though the try has not committed.
+    """
 
 
 class EndedError(KeelwrightError):
@@ -81,7 +87,9 @@ def error_of(reply: Message) -> KeelwrightError:
     wire = reply["error"]
     error = _KINDS.get(wire.get("kind"), UnknownOutcomeError)(wire.get("message"))
     error.cause, error.service, error.reason, error.tx = map(wire.get, ("cause", "service", "reason", "tx"))
-    if isinstance(error, RefusedError):
+    if isinstance(error, AbortedError):
+        error.unanswered = wire.get("unanswered")
+    elif isinstance(error, RefusedError):
         error.retry_after = wire.get("retryAfterMs", 0) / 1000
     elif isinstance(error, UnknownOutcomeError):
         error.expired, error.key_reused = wire.get("expired", False), wire.get("keyReused", False)

@@ -3,15 +3,23 @@
 For a service with shards, the extension "keelwright_by" has the key.
 """
 
+import asyncio
+from contextlib import suppress
+from contextvars import Context
+
 import httpx
 
-from ._errors import describe
+from ._errors import EndedError, KeelwrightError, describe
 from ._ordinary import refuse_unless_ordinary
 from ._scope import Scope, scope_of
 from ._types import by
 from ._wire import RECEIPTS_HEADER, REFUSAL_HEADER, Message
 
 __all__ = ["AsyncTransport", "Transport"]
+
+# A call that is given up must not count. But its function is tried again after a lock conflict only if the agent hears the call's answer.
+_GIVEN_UP: Message = {"error": {"reason": "its caller stopped waiting for it"}}
+_LEASE = 2.7  # for which that answer is of use
 
 
 class Transport(httpx.BaseTransport):
@@ -35,8 +43,13 @@ class Transport(httpx.BaseTransport):
                     response.close()
             except Exception as error:
                 called = call.failed(error)
-            if not call.again(scope.ask(called)):  # without receipts, the answer is again or an error
-                return call.response
+            try:
+                if not call.again(scope.ask(called)):  # without receipts, the answer is again or an error
+                    return call.response
+            except EndedError:
+                with suppress(KeelwrightError):
+                    scope.link.ask(called | _GIVEN_UP)
+                raise
 
     def close(self) -> None:
         self._base.close()
@@ -48,6 +61,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
     def __init__(self, service: str, base: httpx.AsyncBaseTransport | None = None) -> None:
         self._service = _checked(service)
         self._base = base or httpx.AsyncHTTPTransport()
+        self._reporting: set[asyncio.Task[None]] = set()
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
         if not (scope := _scope_of(request)):
@@ -55,27 +69,42 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         call = _Call(scope, self._service, request)
         call.begin(await scope.ask_async(call.request))
         while True:
+            sending = asyncio.create_task(self._send(call, request))
             try:
-                response = await self._base.handle_async_request(call.outgoing(await request.aread()))
-                try:
-                    called = call.answered(response, b"".join([chunk async for chunk in response.aiter_raw()]))
-                finally:
-                    await response.aclose()
-            except Exception as error:
-                called = call.failed(error)
-            if not call.again(await scope.ask_async(called)):
-                return call.response
+                if not call.again(await scope.ask_async(await asyncio.shield(sending))):
+                    return call.response
+            except (asyncio.CancelledError, EndedError):  # a TaskGroup cancels the other calls when one fails
+                self._reporting.add(task := asyncio.create_task(_report_late(scope, sending), context=Context()))
+                task.add_done_callback(self._reporting.discard)
+                raise
+
+    async def _send(self, call: "_Call", request: httpx.Request) -> Message:
+        try:
+            response = await self._base.handle_async_request(call.outgoing(await request.aread()))
+            try:
+                return call.answered(response, b"".join([chunk async for chunk in response.aiter_raw()]))
+            finally:
+                await response.aclose()
+        except Exception as error:
+            return call.failed(error)
 
     async def aclose(self) -> None:
+        await asyncio.gather(*self._reporting)
         await self._base.aclose()
 
 
+async def _report_late(scope: Scope, sending: asyncio.Task[Message]) -> None:
+    with suppress(KeelwrightError, TimeoutError):
+        await scope.link.ask_async(await asyncio.wait_for(sending, _LEASE) | _GIVEN_UP)
+
+
 class _Call:
-    """The messages of one joined call. If it is interrupted, the agent gets no receipts, and the try aborts."""
+    """The messages of one joined call. If it is interrupted, the try aborts."""
 
     response: httpx.Response
 
     def __init__(self, scope: Scope, service: str, request: httpx.Request) -> None:
+        self._unanswered, self._service = scope.unanswered, service
         if "keelwright_by" in request.extensions:
             service = by(service, request.extensions["keelwright_by"])
         self.request = {"op": "call", "scope": scope.token, "service": service, "request": f"{request.method} {request.url.raw_path.decode()}"}
@@ -98,14 +127,17 @@ class _Call:
 
     def outgoing(self, body: bytes) -> httpx.Request:
         original = self._original
+        self._unanswered[self._called["call"]] = self._service
         return httpx.Request(original.method, self._url, headers=self._headers, stream=httpx.ByteStream(body), extensions=original.extensions)
 
     def answered(self, response: httpx.Response, body: bytes) -> Message:
+        if RECEIPTS_HEADER in response.headers or REFUSAL_HEADER in response.headers:
+            del self._unanswered[self._called["call"]]
         if not (receipts := response.headers.pop(RECEIPTS_HEADER, None)):
             # If this is sent again, it is in search of another worker. A WSGI application cannot close a connection, so its caller does.
             self._headers["connection"] = "close"
             detail = f"{response.status_code}: {body[:512].decode(errors='replace')}"
-            return self._called | {"refusal": response.headers.get(REFUSAL_HEADER), "detail": detail}
+            return self._called | {"refusal": response.headers.get(REFUSAL_HEADER), "status": response.status_code, "detail": detail}
         has_body = self._original.method != "HEAD" and response.status_code not in (204, 304)
         over_http1 = response.extensions.get("http_version", b"").startswith(b"HTTP/1")  # a transport within the process gives none
         if has_body and over_http1 and not {"content-length", "transfer-encoding"} & response.headers.keys():

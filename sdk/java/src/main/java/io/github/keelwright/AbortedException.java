@@ -8,13 +8,15 @@ public final class AbortedException extends KeelwrightException {
   private final Cause why;
   private final String service;
   private final String reason;
+  private final String unanswered;
 
-  AbortedException(String message, String tx, Cause why, String service, String reason) {
+  AbortedException(String message, String tx, Cause why, String service, String reason, String unanswered) {
     super(message);
     this.tx = tx;
     this.why = why;
     this.service = service;
     this.reason = reason;
+    this.unanswered = unanswered;
   }
 
   /** Returns the transaction's id, or null if it ended before it had one. */
@@ -35,5 +37,10 @@ public final class AbortedException extends KeelwrightException {
   /** Returns that service's own words, which may be empty. */
   public String reason() {
     return reason;
+  }
+
+  /** Returns a service from which a joined call got no answer, or null. If a server without Keelwright ran that call, its work stays. */
+  public String unanswered() {
+    return unanswered;
   }
 }

@@ -41,6 +41,7 @@ final class Call {
   }
 
   void addHeaders(BiConsumer<String, String> header) {
+    scope.unanswered.put(this, service);
     (next.has("headers") ? next : begun).path("headers").fields().forEachRemaining(field -> header.accept(field.getKey(), field.getValue().asText()));
   }
 
@@ -56,12 +57,16 @@ final class Call {
 
   /** Reports a response with receipts. If they say that the handler failed, or its status is a server error, the agent will abort the try. */
   void received(String receipts, int status) {
-    scope.ask(called().put("receipts", receipts).put("status", status), service);
+    scope.unanswered.remove(this);
+    tell(called().put("receipts", receipts).put("status", status));
   }
 
-  /** Reports a response with no receipts, or no response. It returns only if the request should be sent again. */
-  void missed(String refusal, String detail) {
-    next = scope.ask(called().put("refusal", refusal).put("detail", KeelwrightException.shorten(detail)), service);
+  /** Reports a response with no receipts, or no response, whose status is 0. It returns only if the request should be sent again. */
+  void missed(int status, String refusal, String detail) {
+    if (refusal != null) {
+      scope.unanswered.remove(this);
+    }
+    next = tell(called().put("status", status).put("refusal", refusal).put("detail", KeelwrightException.shorten(detail)));
     if (!next.path("again").asBoolean()) {
       throw scope.fail(new CallException(service, Cause.FAILED, detail));
     }
@@ -70,12 +75,25 @@ final class Call {
   /** Reports that sending failed, and returns the exception for the application. */
   RuntimeException failed(Exception cause) {
     try {
-      missed(null, cause.toString());
+      missed(0, null, cause.toString());
     } catch (KeelwrightException e) {
       e.initCause(cause);
       return e;
     }
     return scope.fail(new CallException(service, Cause.FAILED, cause.toString()));
+  }
+
+  /** A call that has outlasted its scope must not count. But the function is tried again only if the agent hears the call's answer. */
+  private JsonNode tell(ObjectNode called) {
+    try {
+      return scope.ask(called, service);
+    } catch (CallException e) {
+      if (scope.hasEnded()) {
+        called.put("scope", scope.token).putObject("error").put("reason", "its caller has returned");
+        scope.link.sendUnheeded(called);
+      }
+      throw e;
+    }
   }
 
   private ObjectNode called() {

@@ -1,6 +1,9 @@
 package io.github.keelwright;
 
-/** A step or a joined HTTP call has failed. Let it propagate, unless a step was declined and there is another way. */
+/**
+ * A step or a joined HTTP call has failed. Let it propagate, unless a step was declined and there is another way.
+ * From {@code run} itself: a server answered a call without joining, so what it did stays, though the try has not committed.
+ */
 public final class CallException extends KeelwrightException {
   private static final long serialVersionUID = 1;
 

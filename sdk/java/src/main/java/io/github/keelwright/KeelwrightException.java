@@ -37,7 +37,7 @@ public abstract sealed class KeelwrightException extends RuntimeException
     Cause cause = Cause.of(error.path("cause").asText());
     boolean expired = error.path("expired").asBoolean();
     return switch (error.path("kind").asText()) {
-      case "aborted" -> new AbortedException(message, tx, cause, service, reason);
+      case "aborted" -> new AbortedException(message, tx, cause, service, reason, error.path("unanswered").textValue());
       case "refused" -> new RefusedException(message, cause, service, Duration.ofMillis(error.path("retryAfterMs").asLong()));
       case "invalid", "protocol" -> new InvalidException(message);
       case "unapplied" -> new UnappliedException(message, Result.of(reply), Link.strings(error.path("services")), expired);

@@ -16,6 +16,7 @@ final class Submission {
   /** The only transaction that may have committed for this request, if it has no key. */
   private String tx;
   private Throwable lastFailure;
+  private Transaction lastTry;
 
   Submission(Agent agent, ObjectNode request) {
     this(agent, request, null);
@@ -81,6 +82,7 @@ final class Submission {
 
   private void attempt(Transaction transaction) {
     Set<Scope> callers = Place.CURRENT.get() instanceof Outside caller ? caller.tries : new HashSet<>();
+    lastTry = transaction;
     callers.add(transaction);
     try {
       lastFailure = transaction.perform(end -> {
@@ -94,8 +96,12 @@ final class Submission {
 
   /** Says what is known without the agent. It submits nothing without a key until it gets "proceed". */
   private KeelwrightException unanswered(Cause cause, String why) {
+    String called = lastTry == null ? null : lastTry.unanswered.values().stream().findAny().orElse(null);
     if (request.has("key")) {
       return withLastFailure(new UnknownOutcomeException("it may have committed, so try again with the same key: " + why, null, false));
+    } else if (called != null) {
+      String message = "transaction aborted, and a call of " + called + " is undone unless a server without Keelwright ran it: " + why;
+      return withLastFailure(new AbortedException(message, null, cause, null, why, called));
     } else if (tx != null) {
       return withLastFailure(new UnknownOutcomeException("transaction " + tx + " may have committed, so look it up: " + why, tx, false));
     }

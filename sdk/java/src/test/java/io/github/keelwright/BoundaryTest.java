@@ -62,7 +62,12 @@ class BoundaryTest {
   }
 
   private static void abortsSaying(String words) {
-    var e = assertThrows(AbortedException.class, () -> desk.run(t -> send()));
+    failsSaying(AbortedException.class, words);
+  }
+
+  /** A request that is answered without having joined gives a CallException. */
+  private static void failsSaying(Class<? extends KeelwrightException> kind, String words) {
+    var e = assertThrows(kind, () -> desk.run(t -> send()));
     assertTrue(e.getMessage().contains(words), e.getMessage());
     assertEquals(List.of(), Cluster.takeNotes("billing"));
   }
@@ -114,11 +119,11 @@ class BoundaryTest {
   @Test
   void aRouteThatIsNotWrappedServesOnlyOrdinaryRequests() throws Exception {
     route = (in, out) -> note("charged");
-    abortsSaying("Scope.join");
+    failsSaying(CallException.class, "Scope.join");
     assertEquals(200, Scope.outside(BoundaryTest::send));
     assertEquals(List.of("charged"), Cluster.takeNotes("billing"));
     route = (in, out) -> {};
-    abortsSaying("wrap");
+    failsSaying(CallException.class, "wrap");
   }
 
   @Test
@@ -186,7 +191,7 @@ class BoundaryTest {
       chain.doFilter(in, out);
       count.run();
     };
-    abortsSaying("Scope.join");
+    failsSaying(CallException.class, "Scope.join");
     assertEquals(2, refusals.stream().filter(refusal -> refusal.contains("not in its handler")).count(), refusals.toString());
     Scope.outside(BoundaryTest::send);
     assertEquals(List.of("charged", "quota", "quota"), Cluster.takeNotes("billing"));
@@ -205,7 +210,7 @@ class BoundaryTest {
   @Test
   void aFilterCannotPutTheHandlerOutside() {
     filter = (in, out, chain) -> Scope.outside(() -> assertThrows(ServletException.class, () -> chain.doFilter(in, out)));
-    assertThrows(AbortedException.class, () -> desk.run(t -> send()));
+    assertThrows(CallException.class, () -> desk.run(t -> send()));
     assertEquals(List.of(), Cluster.takeNotes("billing"));
   }
 

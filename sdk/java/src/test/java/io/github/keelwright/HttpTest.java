@@ -276,6 +276,29 @@ class HttpTest {
   }
 
   @Test
+  void aConflictIsTriedAgainThoughAnotherCallWasUnderWay() {
+    var arrived = new CountDownLatch(1);
+    var first = new AtomicReference<Scope>();
+    handler = (request, response) -> {
+      if (request.getRequestURI().equals("/slow")) {
+        arrived.countDown();
+        Cluster.eventually("the first try has ended", first.get()::hasEnded);
+      } else if (request.getRequestURI().equals("/lose")) {
+        throw new ConflictException("lost");
+      }
+    };
+    desk.run(new Options().withReadYourWrites(), t -> {
+      if (first.compareAndSet(null, t)) {
+        BILLING.sendAsync(get("/slow"), BodyHandlers.discarding());
+        arrived.await();
+        throw new IOException("status " + BILLING.send(get("/lose"), BodyHandlers.discarding()).statusCode());
+      }
+      BILLING.send(get("/"), BodyHandlers.discarding());
+    });
+    assertEquals(List.of("charged"), Cluster.takeNotes("billing"));
+  }
+
+  @Test
   void aClientThatFollowsRedirectsIsRefused() {
     HttpClient follows = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
     assertThrows(IllegalArgumentException.class, () -> new KeelwrightHttpClient("billing", follows));
@@ -336,8 +359,10 @@ class HttpTest {
   }
 
   @Test
-  void controlATryWhoseReplyWasCutInItsHeaderDoesNotCommit() throws Exception {
-    chargeWithOneRetry(20, HttpTest::postByRestTemplate);
+  void controlATryWhoseReplyWasCutInItsHeaderDoesNotCommit() {
+    // HttpURLConnection takes the cut for the header's end, so this looks like an answer with no receipts.
+    assertThrows(CallException.class, () -> chargeWithOneRetry(20, HttpTest::postByRestTemplate));
+    assertEquals(List.of(), Cluster.takeNotes("billing"));
   }
 
   /** Charges through a proxy that answers in HTTP/1.0, with no length, and dies in the body. */

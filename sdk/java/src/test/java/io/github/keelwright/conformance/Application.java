@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.github.keelwright.AbortedException;
+import io.github.keelwright.CallException;
 import io.github.keelwright.InvalidException;
 import io.github.keelwright.Keelwright;
 import io.github.keelwright.KeelwrightException;
@@ -121,6 +122,8 @@ public final class Application {
       error.put("kind", "aborted").put("tx", e.tx()).put("cause", e.why().toString()).put("service", e.service()).put("reason", e.reason());
     } else if (thrown instanceof RefusedException e) {
       error.put("kind", "refused").put("cause", e.why().toString()).put("service", e.service());
+    } else if (thrown instanceof CallException e) {
+      error.put("kind", "call").put("service", e.service());
     } else if (thrown instanceof InvalidException) {
       error.put("kind", "invalid");
     } else if (thrown instanceof UnknownOutcomeException e) {

@@ -1,0 +1,166 @@
+package keelwright
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/printable"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// ErrEscaped is matched by an [EscapedError].
+var ErrEscaped = errors.New("a call may have been run outside its transaction")
+
+// An EscapedError reports that a server answered a joined call without joining, as a replica without Keelwright does.
+// The transaction has not committed, but whatever that server did stays, and another try could do it again. So this does not
+// match [ErrAborted]. If the work's [Key] has committed before, or may have, it comes in an [UnknownError].
+// The same client's next call with that key then only asks about the key.
+type EscapedError struct {
+	Service string // that was called
+	Reason  string // why the try failed
+}
+
+func (e *EscapedError) Error() string {
+	return fmt.Sprintf("this try did not commit, but a call of %s may have been run outside it, so see what that did before trying again: %s",
+		printable.String(e.Service), printable.String(e.Reason))
+}
+
+// Is makes the error match [ErrEscaped].
+func (*EscapedError) Is(target error) bool { return target == ErrEscaped }
+
+// failedTry returns the error of a try that has not been submitted, given that of its function.
+func failedTry(err error, tally steps.Tally) error {
+	switch stray := tally.Stray; {
+	case stray.Answered:
+		return &EscapedError{stray.Service, tally.Failure.Reason}
+	case stray.Service != "":
+		aborted, ok := abortedBy(err, tally.Failure).(*AbortedError)
+		if !ok { // ErrInvalid would say that nothing happened
+			aborted = &AbortedError{Cause: CauseFailed, Service: tally.Failure.Service, Reason: tally.Failure.Reason}
+		}
+		aborted.Unanswered = stray.Service
+		return aborted
+	}
+	return abortedBy(err, tally.Failure)
+}
+
+// strayed reports whether a try's error is that of a [steps.Stray] call.
+func strayed(err error) bool {
+	aborted, ok := err.(*AbortedError)
+	return ok && aborted.Unanswered != "" || !ok && errors.Is(err, ErrEscaped)
+}
+
+// escapes are the errors that keyed calls have been given in an [UnknownError]. Their callers will try again with
+// the same key, and that must not send the escaped call again.
+type escapes struct{ byKey sync.Map }
+
+// escapeMemory is how long such a repeat is expected.
+const escapeMemory = 10 * time.Minute
+
+func (e *escapes) keep(p *plan, escaped *EscapedError) {
+	key, own := [2]string{p.keyService, p.key}, new(*escaped)
+	e.byKey.Store(key, own)
+	time.AfterFunc(escapeMemory, func() { e.byKey.CompareAndDelete(key, own) })
+}
+
+func (e *escapes) take(p *plan) error {
+	if !p.keyed || p.f == nil {
+		return nil
+	}
+	kept, _ := e.byKey.LoadAndDelete([2]string{p.keyService, p.key})
+	err, _ := kept.(error)
+	return err
+}
+
+// firstTryAfterEscape returns the error by itself only if the key is free. It returns an earlier commit only to a caller that has been told.
+func (c *Client) firstTryAfterEscape(ctx context.Context, p *plan, escaped *EscapedError, told bool) (commit, error) {
+	done, err := c.firstTry(ctx, p, escaped)
+	if err == nil && told {
+		return done, nil
+	} else if err != nil && !errors.Is(err, ErrUnknown) {
+		return commit{}, escaped
+	}
+	c.escapes.keep(p, escaped)
+	return commit{}, &UnknownError{Err: escaped}
+}
+
+// A sending is a call over HTTP or gRPC that has yet to be answered. Once it is given up it is stray, and its try is
+// the last. So while another try is in prospect, such a call is given until the end of the lease.
+type sending struct {
+	service string
+	hurry   func()
+	ended   chan struct{}
+}
+
+func init() {
+	sdk.Sending = func(ctx context.Context, scope any, service string, hurry func()) (context.Context, func()) {
+		return scope.(*Scope).send(ctx, &sending{service, hurry, make(chan struct{})})
+	}
+}
+
+func (s *Scope) send(ctx context.Context, call *sending) (_ context.Context, ended func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sending = append(s.sending, call)
+	patient, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	if s.closed { // since the ticket was signed
+		cancel(errScopeEnded)
+	}
+	stop := func() {}
+	if deadline, ok := ctx.Deadline(); ok {
+		patient, stop = context.WithDeadline(patient, deadline)
+	}
+	unhook := context.AfterFunc(ctx, func() { // an errgroup cancels the other calls when one loses a lock conflict
+		if _, timed := ctx.Deadline(); !timed || ctx.Err() != context.DeadlineExceeded {
+			s.outwait(patient, call, func() {})
+			cancel(context.Cause(ctx))
+		}
+	})
+	return patient, func() {
+		s.mu.Lock()
+		s.sending = slices.DeleteFunc(s.sending, func(other *sending) bool { return other == call })
+		s.mu.Unlock()
+		close(call.ended)
+		unhook()
+		stop()
+		cancel(nil)
+	}
+}
+
+// outwait waits for a call to end, if the try has failed in a way that another may not.
+func (s *Scope) outwait(ctx context.Context, call *sending, first func()) {
+	s.mu.Lock()
+	why, leaseEnd := s.tally.Failure, s.firstAt.Add(Lease)
+	passing := s.tally.Conflict || why != nil && !slices.Contains([]protocol.Cause{protocol.Failed, protocol.Declined, protocol.Invalid}, why.Cause)
+	s.mu.Unlock()
+	if !passing {
+		return
+	}
+	first()
+	select {
+	case <-call.ended:
+	case <-ctx.Done():
+	case <-time.After(time.Until(leaseEnd)):
+	}
+}
+
+// settle notes the calls that the scope's code has left unanswered. No more can be sent.
+func (s *Scope) settle(ctx context.Context) {
+	s.mu.Lock()
+	open := slices.Clone(s.sending)
+	s.mu.Unlock()
+	for _, call := range open {
+		s.outwait(ctx, call, call.hurry)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.calling > 0 && len(s.sending) > 0 {
+		s.tally.NoteStray(steps.Stray{Service: s.sending[0].service})
+	}
+}

@@ -1,0 +1,34 @@
+# A call that brings back no receipt
+
+## The problem
+
+A joined request differs from a plain one only in its headers. A replica without Keelwright ran it, and its caller was told that nothing was applied ([limit-6](bugs/limit-6-a-replica-without-keelwright.md)).
+
+## A request that a plain server would reject
+
+That would stop the write itself, so it was the first choice. Each form was reasoned through, and none was built.
+
+| form | why not |
+| --- | --- |
+| a prefix or a suffix on the path | A catch-all route still runs it. A proxy's routes and access rules no longer match, and a servlet or an Express route is chosen before Keelwright sees the request. |
+| another method | Node refuses it before any middleware, and a Go route with no method runs it. |
+| an `Expect` header | Go and Node refuse it before any middleware. |
+| a body that is withheld or encoded | A handler need not read its body. |
+| a probe first | A balancer may send the call to another replica. |
+
+## What the caller is told
+
+So the error says what is known, and `Run` never repeats such a try.
+
+| question | choice |
+| --- | --- |
+| Which error, if a server answered? | A new one. Programs try again after both `ErrAborted` and `ErrUnknown`, and each try would write again. The libraries use their call error, since an older one takes a new kind for *unknown*. |
+| And if nothing answered? | An abort that names the service. Every crash of a service ends this way, and a new error would have stopped the retries of programs that have no plain replica. A proxy's 502, 503 or 504 counts as no answer. |
+| How does it pass through a handler? | At the start of the failure's reason. Services of 9d016a19 pass that on, and a new flag they would not. |
+| What if the key has committed? | Only `ErrUnknown` leaves that open, so the error matches it too. That made a loop on `ErrUnknown` write for ever, so the client remembers the key, and its repeat only asks about it. |
+| What of calls that are under way at a lock conflict? | An errgroup or a `TaskGroup` cancels them, which would have ended all retries of parallel calls. They are now heard out, within the lease, and an unread stream is drained. |
+
+## What cannot be known
+
+A plain replica that writes and then crashes, and one with Keelwright that crashes, send the same bytes: none. So both get the same error, whose words are true of each.
+A proxy that sends a failed request again, to a replica with Keelwright, hides the first altogether. So does a handler whose agent is lost, of its own further calls.
