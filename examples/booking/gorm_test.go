@@ -17,7 +17,6 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/dev/notrun"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -108,21 +107,26 @@ func TestGORMReadsATimestampInTheSameZone(t *testing.T) {
 	t.Parallel()
 	for name, zone := range map[string]string{"control": "UTC", "Shanghai": "Asia/Shanghai"} {
 		t.Run(name, func(t *testing.T) {
-			if name != "control" {
-				knownbug.Fails(t, "user-1007")
-			}
 			cluster, server := keelwrighttest.New(t), get(localdb.New(localdb.Postgres))
 			defer server.Close()
 			dsn := server.DSN("") + "&TimeZone=" + zone
 			pool, _, err := postgres.OpenDB(t.Context(), dsn, keelwright.WithProfile(get(os.ReadFile(cluster.ServiceProfile("vessel")))))
 			do(err)
-			var noon [2]time.Time
-			for i, config := range []gormpostgres.Config{{DSN: dsn}, {Conn: pool}} {
-				db := get(gorm.Open(gormpostgres.New(config)))
-				do(errors.Join(db.WithContext(keelwright.Outside(t.Context())).Raw(`SELECT timestamp '2020-01-01 12:00'`).Row().Scan(&noon[i]), get(db.DB()).Close()))
+			defer pool.Close()
+			const noon = `SELECT timestamp '2020-01-01 12:00'`
+			own, given := get(gorm.Open(gormpostgres.Open(dsn))), get(gorm.Open(gormpostgres.New(gormpostgres.Config{Conn: pool})))
+			defer get(own.DB()).Close()
+			var want, plain, joined, bare time.Time
+			outside := keelwright.Outside(t.Context())
+			do(own.Raw(noon).Scan(&want).Error)
+			do(given.WithContext(outside).Raw(noon).Row().Scan(&plain))
+			cluster.Await("vessel")
+			get(cluster.Client().Run(t.Context(), func(ctx context.Context) error { return given.WithContext(ctx).Raw(noon).Find(&joined).Error }))
+			if !plain.Equal(want) || !joined.Equal(want) {
+				t.Errorf("by itself GORM reads %v, and through Keelwright %v, or %v in a transaction", want, plain, joined)
 			}
-			if !noon[0].Equal(noon[1]) {
-				t.Errorf("by itself GORM reads %v, and through Keelwright %v", noon[0], noon[1])
+			if do(pool.QueryRowContext(outside, noon).Scan(&bare)); bare.UTC().Hour() != 12 {
+				t.Errorf("without GORM the pool reads %v, and pgx's reads UTC", bare)
 			}
 		})
 	}
