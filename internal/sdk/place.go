@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/keelwright/keelwright/internal/callers"
 )
 
 // A statement or a call joins a transaction only through its context. One whose context has not joined would
@@ -17,14 +19,43 @@ type place struct {
 	refuse  func() error
 	mayRead bool // there, in a read-only database transaction
 
-	runs    *runs // set in an ordinary request
-	outside bool  // it has been marked so since, and those do not concern it
+	runs  *runs        // set in an ordinary request
+	given *outsideRuns // set once it has been marked as outside, and then those do not concern it
 }
 
 // runs are the tries whose functions one request is executing.
 type runs struct {
 	mu    sync.Mutex
 	fails []*func(error)
+}
+
+// outsideRuns are the tries whose Run was given one mark of being outside. Other goroutines may share that mark. But on a try's
+// own, to use it is the slip of taking Run's context for the function's.
+type outsideRuns struct {
+	count atomic.Int64
+	fails sync.Map // by goroutine
+}
+
+func (o *outsideRuns) enter(goroutine string, fail func(error)) {
+	o.count.Add(1)
+	o.fails.Store(goroutine, fail)
+}
+
+func (o *outsideRuns) leave(goroutine string) {
+	o.fails.Delete(goroutine)
+	o.count.Add(-1)
+}
+
+func (o *outsideRuns) check() error {
+	if o.count.Load() == 0 {
+		return nil
+	}
+	fail, inRun := o.fails.Load(callers.Goroutine())
+	if !inRun {
+		return nil
+	}
+	fail.(func(error))(errRunsOwnContext)
+	return errRunsOwnContext
 }
 
 type placeKey struct{}
@@ -43,7 +74,7 @@ func HasPlace(ctx context.Context) bool {
 // MarkOutside marks a context whose work is meant to commit by itself.
 func MarkOutside(ctx context.Context) context.Context {
 	p, _ := placeOf(ctx)
-	return context.WithValue(ctx, placeKey{}, place{runs: p.runs, outside: true})
+	return context.WithValue(ctx, placeKey{}, place{runs: p.runs, given: new(outsideRuns)})
 }
 
 // servesRequests is the process's, since any of its code may have a request's context at hand.
@@ -77,6 +108,20 @@ func CheckRun(ctx context.Context) error {
 	return nil
 }
 
+type useCheckKey struct{}
+
+// WithUseCheck gives a check to the joined handler that is about to run. It is called by each statement and further call,
+// on the goroutine that makes it, and its error fails the try.
+func WithUseCheck(ctx context.Context, check func() error) context.Context {
+	return context.WithValue(ctx, useCheckKey{}, check)
+}
+
+// TakeUseCheck returns that check, or nil, and a context without it.
+func TakeUseCheck(ctx context.Context) (context.Context, func() error) {
+	check, _ := ctx.Value(useCheckKey{}).(func() error)
+	return WithUseCheck(ctx, nil), check
+}
+
 type testClientKey struct{}
 
 // MarkTestClient marks the context that dials a test's own client. That stands for a caller in another process than
@@ -93,10 +138,23 @@ func IsTestClient(ctx context.Context) bool { return ctx.Value(testClientKey{}) 
 // or a function that ignored it would commit without that work.
 func EnterRun(ctx context.Context, fail func(error)) (leave func()) {
 	p, _ := placeOf(ctx)
-	if p.runs == nil {
+	leaveRequest := p.runs.enter(fail)
+	if p.given == nil {
+		return leaveRequest
+	}
+	goroutine := callers.Goroutine()
+	p.given.enter(goroutine, fail)
+	return func() {
+		p.given.leave(goroutine)
+		leaveRequest()
+	}
+}
+
+func (r *runs) enter(fail func(error)) (leave func()) {
+	if r == nil {
 		return func() {}
 	}
-	r, entry := p.runs, new(fail)
+	entry := new(fail)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.fails = append(r.fails, entry)
@@ -110,7 +168,9 @@ func EnterRun(ctx context.Context, fail func(error)) (leave func()) {
 // BesideRun returns an error if a context is that of a request in the middle of Run, and fails each of its tries.
 func BesideRun(ctx context.Context) (err error) {
 	p, _ := placeOf(ctx)
-	if p.outside || p.runs == nil {
+	if p.given != nil {
+		return p.given.check()
+	} else if p.runs == nil {
 		return nil
 	}
 	p.runs.mu.Lock()
@@ -153,6 +213,9 @@ var (
 
 	errRunHasNoPlace = fmt.Errorf("%w: nothing was done, since this process serves requests, and the context of Run does not say whether it is for one: "+
 		"in a handler, pass the request's context, by context.WithoutCancel if need be; in background work, pass keelwright.Outside(ctx)", ErrInvalid)
+
+	errRunsOwnContext = fmt.Errorf("%w: nothing was done, since this is the context that Run was given, and is outside its transaction: "+
+		"pass the context that Run gives its function, or call keelwright.Outside here for work that should commit by itself", ErrInvalid)
 
 	errBesideRun = fmt.Errorf("%w: nothing was done, since this is the context of a request that is in the middle of Run: "+
 		"pass the context that Run gives its function, or keelwright.Outside(ctx) for work that should commit by itself", ErrInvalid)

@@ -1,9 +1,13 @@
 # limit-18. `Join` in middleware can commit half a handler
 
-**Open.** The review of the documents' warnings found it. It also covers [a kept `Outside` context](open-12-a-kept-outside-context.md).
+**A limit.** The usual kinds of middleware are refused, and one made of plain functions cannot be. The review of the documents' warnings found it. It also covers [a kept `Outside` context](open-12-a-kept-outside-context.md).
 
 **Cause.** Middleware inside the function can hide a panic, and the function then returns nil.
 
-**What a fix needs.** Refuse a response that is written inside the function. That has not been tried. It would break handlers that answer there, and miss one that writes nothing.
+**Fix.** Each statement and call looks at its stack. The try aborts if it got there from `Join` through a `ServeHTTP`, Gin's `Next` or an Echo route, so such a program fails its first test. To refuse a response that is written inside the function was rejected. It would break handlers that answer there, and miss one that writes nothing.
 
-**Test.** `TestJoinInMiddlewareDoesNotCommitHalfAHandler`, which is marked.
+**Why the rest has no fix.** One function writes a row and returns nil. Another writes the same row, panics before its second, recovers and returns nil. Go tells nobody else of a recovered panic, so both show the same statement, result and response. The first must commit, and the second must not.
+
+**Test.** `TestJoinInMiddlewareDoesNotCommitHalfAHandler`, whose case "plain functions" is marked.
+
+**Cost.** A walk of the stack for each statement of a joined HTTP handler, which was not timed. A harmless wrapper that calls `ServeHTTP` inside `Join` is refused too.

@@ -6,10 +6,29 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/gin-gonic/gin"
+	"github.com/labstack/echo/v4"
+
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 )
+
+func TestTheOutsideContextThatRunWasGivenCannotWriteForItsTry(t *testing.T) {
+	w := newWorld(t, httpProtocol)
+	billing := w.start("billing", 1, record)
+	job := keelwright.Outside(t.Context())
+	_, err := w.client.Run(job, func(ctx context.Context) error {
+		other := make(chan error)
+		go func() { other <- record(job, billing.db, "worker") }()
+		check(errors.Join(<-other, record(keelwright.Outside(ctx), billing.db, "meant"), billing.call(ctx, "half")))
+		_ = record(job, billing.db, "slip")
+		return nil
+	})
+	w.wantError(err, keelwright.ErrAborted, "the context that Run was given")
+	check(record(job, billing.db, "after"))
+	w.want(billing, ":worker :meant :after")
+}
 
 func TestAKeptOutsideContextCannotWriteForATry(t *testing.T) {
 	knownbug.Fails(t, "open-12")
@@ -21,18 +40,67 @@ func TestAKeptOutsideContextCannotWriteForATry(t *testing.T) {
 	w.want(billing, "")
 }
 
-func TestJoinInMiddlewareDoesNotCommitHalfAHandler(t *testing.T) {
-	knownbug.Fails(t, "limit-18")
+// callHalfAHandler calls a route that writes and panics. The route's middleware must hide that, inside Join.
+func callHalfAHandler(t *testing.T, routes func(half http.HandlerFunc) http.Handler) (*world, error) {
 	w := newWorld(t, httpProtocol)
 	billing := w.start("billing", 1, record)
-	server := serveHTTP(billing.replica, joined(func(_ http.ResponseWriter, r *http.Request) {
-		defer func() { _ = recover() }() // as middleware between Join and the handler may
+	server := serveHTTP(billing.replica, routes(func(_ http.ResponseWriter, r *http.Request) {
 		check(record(r.Context(), billing.db, "half"))
 		panic("a bug")
-	}))
+	}).ServeHTTP)
 	defer server.Close()
-	_ = w.run(func(ctx context.Context) error {
+	err := w.run(func(ctx context.Context) error {
 		return post(kwhttp.Client("billing"), must(http.NewRequestWithContext(ctx, "POST", server.URL, nil)))
 	})
 	w.want(billing, "")
+	return w, err
+}
+
+func joinAndRecover(r *http.Request, next func(*http.Request)) {
+	_ = kwhttp.Join(r, func(ctx context.Context) error {
+		defer func() { _ = recover() }()
+		next(r.WithContext(ctx))
+		return nil
+	})
+}
+
+func TestJoinInMiddlewareDoesNotCommitHalfAHandler(t *testing.T) {
+	for name, routes := range map[string]func(http.HandlerFunc) http.Handler{
+		"net/http": func(half http.HandlerFunc) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				joinAndRecover(r, func(r *http.Request) { half.ServeHTTP(w, r) })
+			})
+		},
+		"Gin": func(half http.HandlerFunc) http.Handler {
+			routes := gin.New()
+			routes.POST("/", func(c *gin.Context) {
+				joinAndRecover(c.Request, func(r *http.Request) { c.Request = r; c.Next() })
+			}, gin.WrapF(half))
+			return routes
+		},
+		"Echo": func(half http.HandlerFunc) http.Handler {
+			routes := echo.New()
+			routes.Use(func(next echo.HandlerFunc) echo.HandlerFunc {
+				return func(c echo.Context) (err error) {
+					joinAndRecover(c.Request(), func(r *http.Request) { c.SetRequest(r); err = next(c) })
+					return err
+				}
+			})
+			routes.POST("/", func(c echo.Context) error { half(c.Response(), c.Request()); return nil })
+			return routes
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, err := callHalfAHandler(t, routes)
+			w.wantError(err, keelwright.ErrAborted, "call it in the handler itself")
+		})
+	}
+	t.Run("plain functions", func(t *testing.T) {
+		knownbug.Fails(t, "limit-18")
+		_, _ = callHalfAHandler(t, func(half http.HandlerFunc) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				joinAndRecover(r, func(r *http.Request) { half(w, r) })
+			})
+		})
+	})
 }
