@@ -4,8 +4,8 @@
 
 **Cause.** The connection is taken before the handler runs, in a context of its own.
 
-**Fix.** Such listeners, and psycopg's `check`, are called again in the handler's context. In Python the agent refuses a change to the session there. [TypeScript](lang-2102-a-listener-ended-the-process.md) compares their statements. Refusing every listener was rejected, since most only count. A pool's subclass with its own way to give out connections cannot be called again, and is refused, in Java too.
+**Fix.** Such listeners, and psycopg's `check`, are called again in the handler's context. In Python the agent refuses a change to the session there. [TypeScript](lang-2102-a-listener-ended-the-process.md) compares their statements. Refusing every listener was rejected, since most only count. A pool's subclass with its own way to give out connections cannot be called again, and is refused, in Java too. A listener with `named=True` was at first taken for SQLAlchemy's own, and passed over.
 
 **Test.** Those that end in "is not passed over", and `aDataSourceThatMayDependOnItsCallerIsNotTakenForAPool`. The program that first showed the bug now stops with an error.
 
-**Cost.** Listeners run more often, and harmless subclasses are refused too. A Java `DataSource` that wraps its pool, and a method that is assigned to one of psycopg's pools, are still not seen.
+**Cost.** Listeners run more often, and harmless subclasses are refused too. So is a method that is assigned to one of psycopg's pools. Nothing shows what a Java `DataSource` depends on, so any but a well-known pool needs the application's word.

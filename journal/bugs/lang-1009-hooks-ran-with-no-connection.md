@@ -4,7 +4,9 @@
 
 **Cause.** The only check was in `Connection.commit`, which Spring does not call under `SUPPORTS`, or behind a lazy data source.
 
-**Fix.** Each statement, step and call registers a synchronization whose `beforeCommit` makes the check. Such a method is still not seen if it makes none of those three.
+**Fix.** Each statement, step and call registers a synchronization whose `beforeCommit` makes the check.
+
+**What cannot be fixed.** A method that makes none of those three runs no code of Keelwright's between its start and its hook. To the library, a function that calls it is the same as one that does not, and that one must not be refused. `aHookIsNotToldOfACommitByAMethodThatUsesNothing` is marked.
 
 **Test.** `aHookIsNotToldOfACommitThatSpringMakesWithNoConnection`.
 

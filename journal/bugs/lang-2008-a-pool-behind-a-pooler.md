@@ -1,6 +1,6 @@
 # lang-2008. With a library's pool behind PgBouncer, a vote of no can leave a session read-only
 
-**Open.** The guide asks for a direct connection, but only the agent's own is checked.
+**Fixed.** The guide asks for a direct connection, but only the agent's own was checked.
 
 **Found by** the outside search of the libraries.
 
@@ -8,6 +8,8 @@
 
 **Cause,** by reading. A loan makes its session read-only by default. After a failed `PREPARE TRANSACTION` the pooler takes the session back, and the statement that restores it reaches another.
 
-**What could fix it.** Each library could report the process id from its handshake, which a pooler makes up, and the agent could refuse the loan. That has not been tried.
+**Fix.** Each library reports the process id from its handshake, which a pooler makes up. The loan is refused before its handler's first statement if that is not the session's.
 
-**Test.** `TestALoanThroughAPoolerIsRefused` (`store/postgres`) has a case that is expected to fail.
+**Test.** `TestALoanThroughAPoolerIsRefused` (`store/postgres`).
+
+**Cost.** A pooler in session mode is refused too, as is any proxy that rewrites that id. An older library reports none, and is not checked.

@@ -1,9 +1,11 @@
-# limit-17. In Java, a call still counts after a timeout on `allOf`
+# limit-17. In Java, a call counted twice if it was sent again after a timeout on `allOf`
 
-**Open.** The review of the documents' warnings found it. Sending it again then charges twice in one commit.
+**Fixed.** The review of the documents' warnings found it. One commit had both charges.
 
 **Cause.** `allOf` and `anyOf` do not tell their futures of a timeout.
 
-**What a fix needs.** Abort a try that ends with a reply which nobody has read. That has not been tried, and would miss a reply that a stage has read.
+**Fix.** A try aborts if it has sent the same request twice, and has not joined the future of each. To abort at every future that was not joined was rejected, since `allOf(…).join()` over different calls is plain use. So a call that is replaced by a different request still counts, as it would without Keelwright. That program and one that meant both show the library the same calls.
 
-**Test.** `aCallThatIsSentAgainAfterATimeoutOnAllOfCountsOnce`, which is marked.
+**Test.** `aCallThatIsSentAgainAfterATimeoutOnAllOfCountsOnce`.
+
+**Cost.** A scope keeps its requests' bodies until it ends. A program that means two equal requests must join each.

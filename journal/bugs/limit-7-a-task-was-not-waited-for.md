@@ -4,7 +4,9 @@
 
 **Cause.** A scope looked only for requests in progress.
 
-**Fix.** It fails if a task or an executor's job that it has started is unfinished. A thread counts only if it holds the handle, since libraries start workers on first use. The work of the application's own queue cannot be seen. Nor can a promise in Node, or a stage in Java that has yet to be submitted, so the same slip remains there.
+**Fix.** It fails if a task or an executor's job that it has started is unfinished. A thread counts only if it holds the handle, since libraries start workers on first use.
+
+**What cannot be fixed.** Two handlers each write a debit, leave a callback that waits for a timer, and return. One callback will write the credit, and the other will only log, as does the loser of a `Promise.race`. Until it runs they are the same, and the second must commit by then. So it is with a promise in Node, a stage in Java that has yet to be submitted, and an application's own queue. The late work gets an error. The tests that end in "is not missing from a commit" are marked.
 
 **Test.** `test_started.py`.
 

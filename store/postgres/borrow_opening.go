@@ -68,6 +68,8 @@ func (w *work) accept(ctx context.Context, b *borrowed, row []string, lockName s
 		return errOtherDatabase
 	case err != nil:
 		return err
+	case b.PID() != 0 && b.PID() != uint32(w.backend.pid): // a pooler makes one up
+		return errPooledLoan
 	}
 	b.hadNoLocks = !b.isQuick
 	seen, err := w.store.sightings.find(lentSession{w.backend.pid, sign}, func() (seen sighting, err error) {

@@ -40,7 +40,6 @@ func TestALoanThroughAPoolerIsRefused(t *testing.T) {
 		sqltest.Check(t, lend(t, db.DSN).book(t, open(t, db.DSN, postgres.NoHandler), insertAny))
 	})
 	t.Run("PgBouncer", func(t *testing.T) {
-		knownbug.Fails(t, "lang-2008")
 		db := dialect.Database(t)
 		dsn, err := url.Parse(db.DSN)
 		sqltest.Check(t, err)

@@ -76,3 +76,7 @@ class SameAsPlain(Case):
         for method in "connection", "getconn":
             kind = type("ByTenant", (psycopg_pool.ConnectionPool,), {method: lambda *_: None})
             self.assertRaisesRegex(TypeError, f"overrides {method}", Process, self, kind=kind)
+        app = Process(self)
+        getconn = app.pool.getconn
+        vars(app.pool)["getconn"] = lambda *args: getconn(*args)
+        self.check_aborts(lambda tx: app.write(tx, "a"), "overrides getconn", app.kw)

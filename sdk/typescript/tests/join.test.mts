@@ -157,6 +157,18 @@ test("a conflict is tried again though another call was under way", async (t) =>
   }, ["a"]);
 });
 
+test("a promise that was not waited for is not missing from a commit", { todo: "known bug limit-7" }, async () => {
+  const events = new EventEmitter();
+  let credit: Promise<unknown> | undefined;
+  const outcome = await outcomeOf(async (tx) => {
+    await tx.db.query(insert, ["debit"]);
+    credit = once(events, "quote").then(() => tx.db.query(insert, ["credit"])).catch(() => {});
+  });
+  events.emit("quote");
+  await credit;
+  assert.deepEqual(await notes(), outcome === "committed" ? ["credit", "debit"] : []);
+});
+
 test("middleware is outside the transaction", async (t) => {
   const url = await listen(t, app().use(ordinary, (_, __, next) => void db.query(insert, ["log"]).then(() => next()), noting("invoice")));
   assert.equal(await outcomeOf((tx) => call(tx, url).then(() => Promise.reject(new Decline("no")))), "aborted");

@@ -48,13 +48,14 @@ class Loan:
     def __init__(self, link: Link, number: int, checkout: Checkout, loop: asyncio.AbstractEventLoop | None) -> None:
         """The loop is the one that the pool's connections belong to, unless they block."""
         self._link, self.number, self._checkout, self.loop = link, number, checkout, loop
-        self.over = self._broken = self._started = self._notified = False
+        self.over = self._broken = self._started = self._notified = self._asked_pid = False
         self._events: queue.SimpleQueue[Message] | asyncio.Queue[Message] = asyncio.Queue() if loop else queue.SimpleQueue()
         self._twin: int | None = None  # another descriptor of the connection's socket, since libpq may close its own at any time
         self._twin_lock = threading.Lock()
 
     def __call__(self, event: Message | None) -> None:
         event = event or {"event": "return", "broken": True}
+        self._asked_pid = event.get("askPid", False)
         if event["event"] == "sql" and self.conn:
             return self._advance(self._exchange(event["text"]))
         if event["event"] == "return":
@@ -183,7 +184,8 @@ class Loan:
         cause = getattr(error, "sqlstate", None) or (None if state else LOST)
         failure = cause and {"cause": cause, "reason": describe(error) if error else "the connection was lost"}
         notified, self._notified = self._notified, False
-        self._link.send({"op": "ran", "loan": self.number, "state": state, "strings": strings, "error": failure, "notified": notified})
+        pid = {"pid": self.conn.pgconn.backend_pid} if state and self._asked_pid else {}
+        self._link.send({"op": "ran", "loan": self.number, "state": state, "strings": strings, "error": failure, "notified": notified, **pid})
         return state == "T" and not failure
 
 

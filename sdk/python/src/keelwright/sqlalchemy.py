@@ -110,7 +110,8 @@ def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
 
 
 def _is_sqlalchemys(code: object) -> bool:
-    return getattr(code, "__module__", "").startswith("sqlalchemy.")
+    module = getattr(code, "__module__", "")
+    return module.startswith("sqlalchemy.") and not module.startswith("sqlalchemy.event.")  # which wraps a listener that has named=True
 
 
 def _checked(engine: Any, is_async: bool) -> Engine:
@@ -138,7 +139,8 @@ _written_in: WeakKeyDictionary[Any, Scope] = WeakKeyDictionary()  # for each joi
 @event.listens_for(Session, "after_begin")
 def _note_session(session: Session, _transaction: object, conn: Any) -> None:
     if isinstance(guest := conn.connection.driver_connection, Guest):
-        _written_in[session] = guest._scope
+        for written in session, *map(inspect, session.dirty):
+            _written_in[written] = guest._scope
 
 
 @event.listens_for(Session, "after_flush")
@@ -158,6 +160,8 @@ def _refuse_lost(_session: Session, added: Any) -> None:
             "make it or load it inside the function of run, which may be called more than once"
         )
         raise (current.get() or scope).fail(error)
+    if state.key and state.modified and (scope := current.get()):  # a rollback drops its changes, even if they were never flushed
+        _written_in[state] = scope
 
 
 @asynccontextmanager

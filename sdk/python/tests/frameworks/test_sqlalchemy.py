@@ -108,6 +108,10 @@ class Engines(Case):
         self.check_joined(function, ["nobody"], kw)
         tenant.set("acme")
         self.check_aborts(function, "SET LOCAL", kw)
+        named, kw = create_engine(ENGINE_URL, poolclass=NullPool), self.enterContext(keelwright.Keelwright())
+        event.listen(named, "connect", lambda **given: given["dbapi_connection"].execute(f"SET app.tenant = {tenant.get()}").connection.commit(), named=True)
+        db = keelwright.sqlalchemy.Database(kw, named)
+        self.check_aborts(function, "SET LOCAL", kw)
         own = create_engine(ENGINE_URL, poolclass=type("ByTenant", (NullPool,), {"connect": lambda _: None}))
         self.assertRaisesRegex(TypeError, "its own way to connect", keelwright.sqlalchemy.Database, kw, own)
 
@@ -172,6 +176,20 @@ class Engines(Case):
             self.assertRaisesRegex(AbortedError, "inside the function", book, changed, conflicts=1)
             self.assertRaises(keelwright.UsageError, Session(self.engine).add, changed)
         self.assertEqual(execute("SELECT * FROM tallies ORDER BY 1"), [("made inside", 1), ("stored", 1)])
+
+    def test_a_change_that_a_lost_try_has_rolled_back_is_not_left_out_of_the_next(self) -> None:
+        def function(tx: Transaction) -> None:
+            with Session(self.db.engine(tx)) as session, session.begin():
+                session.add_all([changed, Tally(name="charge", n=1)])
+                if next(tries) == 0:
+                    raise keelwright.Conflict
+
+        execute("INSERT INTO tallies VALUES ('order', 1)")
+        with Session(self.engine) as earlier:
+            changed = earlier.get_one(Tally, "order")
+        changed.n, tries = 2, itertools.count()
+        self.check_aborts(function, "inside the function")
+        self.assertEqual(execute("SELECT * FROM tallies"), [("order", 1)])
 
     def test_a_session_that_is_left_open_aborts(self) -> None:
         def function(tx: Transaction) -> None:

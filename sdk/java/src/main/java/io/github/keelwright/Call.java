@@ -18,6 +18,9 @@ final class Call {
   /** How much of a response with no receipts goes into the error. */
   static final int DETAIL_BYTES = 512;
 
+  /** Whether the application gets its reply. That of a call in the background must be asked for. */
+  volatile boolean taken = true;
+
   private final Scope scope;
   private final String service;
   private final JsonNode begun;
@@ -33,6 +36,11 @@ final class Call {
     this.begun = scope.ask(Link.message("call").put("service", service).put("request", method + " " + path + query), service);
     this.pathAndQuery = path + query;
     this.next = begun;
+  }
+
+  /** Notes what the call asks for, once its body is known. */
+  void describe(String method, URI uri, byte[] body) {
+    scope.sent.add(this, service, method, uri, body);
   }
 
   /** Returns where the next try goes, which for a service with shards the agent may say. */

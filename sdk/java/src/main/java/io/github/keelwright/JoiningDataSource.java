@@ -1,12 +1,14 @@
 package io.github.keelwright;
 
 import java.io.PrintWriter;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -17,10 +19,14 @@ final class JoiningDataSource implements DataSource {
   private static final Set<String> NOT_POOLS =
       Set.of("org.springframework.jdbc.datasource.DelegatingDataSource", "org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource");
 
+  /** The packages of the data sources that are known to give every thread the same kind of connection. */
+  private static final Set<String> POOLS = Set.of("org.postgresql.", "com.zaxxer.hikari.", "org.apache.commons.dbcp", "org.apache.tomcat.", "com.mchange.",
+      "io.agroal.", "org.jboss.as.connector.", "org.jboss.jca.", "com.alibaba.druid.pool.DruidDataSource", "org.vibur.", "oracle.ucp.");
+
   private final Agent agent;
   private final DataSource plain;
 
-  JoiningDataSource(Agent agent, DataSource plain) {
+  JoiningDataSource(Agent agent, DataSource plain, Predicate<Object> vouchedFor) {
     for (Class<?> type = plain.getClass(); type != null; type = type.getSuperclass()) {
       if (NOT_POOLS.contains(type.getName())) {
         throw new IllegalArgumentException("a " + type.getSimpleName() + " may depend on its caller's thread, and a transaction's connection is taken on another: "
@@ -31,16 +37,28 @@ final class JoiningDataSource implements DataSource {
       throw new IllegalArgumentException(plain.getClass().getName() + " overrides its pool's getConnection, which may depend on its caller's thread, "
           + "and a transaction's connection is taken on another: lend the pool itself, and choose a tenant with SET LOCAL");
     }
+    if (!isKnownPool(plain) && !vouchedFor.test(plain)) {
+      throw new IllegalArgumentException(plain.getClass().getName() + " is no pool that Keelwright knows, and a transaction's connection is taken on another thread "
+          + "than its handler's: lend the pool itself, or if this depends on no thread-local, say so with lend(pool, size, given -> given == pool)");
+    }
     this.agent = agent;
     this.plain = plain;
   }
 
+  private static boolean isKnownPool(DataSource pool) {
+    return implementers(pool).allMatch(type -> POOLS.stream().anyMatch(type.getName()::startsWith));
+  }
+
   /** A pool's own classes share a package, so a second one that implements the method is the application's. */
   private static boolean overridesGetConnection(DataSource pool) {
+    return implementers(pool).map(Class::getPackageName).distinct().count() > 1;
+  }
+
+  private static Stream<Class<?>> implementers(DataSource pool) {
     return Stream.<Class<?>>iterate(pool.getClass(), Objects::nonNull, Class::getSuperclass)
         .flatMap(type -> Stream.of(type.getDeclaredMethods()))
         .filter(method -> method.getName().equals("getConnection") && method.getParameterCount() == 0 && !Modifier.isAbstract(method.getModifiers()))
-        .map(method -> method.getDeclaringClass().getPackageName()).distinct().count() > 1;
+        .map(Method::getDeclaringClass);
   }
 
   @Override

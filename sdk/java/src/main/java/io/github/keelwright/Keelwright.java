@@ -166,14 +166,15 @@ public final class Keelwright implements AutoCloseable {
    * run before the outcome is known, and again if the try is repeated, so by default such a commit is refused.
    *
    * @param mayRunEarly is given each such {@code TransactionSynchronization}. Allow those that only clean up.
-   *     It is also given the {@link SharedCache} of a mapper that commits. See journal/java-boundary.md.
+   *     It is also given the {@link SharedCache} of a mapper that commits, and a pool of a kind that is not well known.
+   *     Allow that if it depends on no thread-local. See journal/java-boundary.md.
    */
   public DataSource lend(DataSource pool, int connections, Predicate<Object> mayRunEarly) {
     if (connections < 1) {
       throw new IllegalArgumentException("give the most connections that the pool may have, which cannot be " + connections);
     }
-    var joining = new JoiningDataSource(agent, Objects.requireNonNull(pool, "pool"));
     var hooks = new EarlyHooks(Objects.requireNonNull(mayRunEarly, "mayRunEarly"));
+    var joining = new JoiningDataSource(agent, Objects.requireNonNull(pool, "pool"), mayRunEarly);
     agent.lend(pool, connections);
     agent.hooks = hooks;
     return joining;

@@ -116,14 +116,17 @@ final class Loan {
   }
 
   /** Runs the agent's own statements, in the background. The first of them takes the connection. */
-  void startSql(String text) {
+  void startSql(JsonNode event) {
     exchange = Keelwright.WORKERS.submit(() -> {
       ObjectNode ran = Link.message("ran");
       return report(ran, thrown -> false, () -> {
         if (pooled == null) {
           take();
         }
-        return runSql(text, ran.putArray("strings"));
+        if (event.path("askPid").asBoolean()) {
+          ran.put("pid", driver.getBackendPID());
+        }
+        return runSql(event.get("text").asText(), ran.putArray("strings"));
       });
     });
   }

@@ -1,6 +1,7 @@
 package io.github.keelwright;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
@@ -13,6 +14,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import javax.sql.DataSource;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.function.Executable;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.jdbc.core.JdbcTemplate;
 
@@ -99,6 +102,12 @@ final class Cluster {
       System.out.println(e.getMessage()); // for the test's report
       return false;
     }
+  }
+
+  /** Marks a check as expected to fail, as internal/knownbug does in Go. */
+  static void knownBug(String id, Executable check) {
+    var failure = assertThrows(AssertionError.class, check, "this test of known bug " + id + " now passes: remove its mark, and the bug from the known issues");
+    Assumptions.assumeTrue(false, "known bug " + id + ": failed, as expected: " + failure.getMessage());
   }
 
   static void eventually(String what, Callable<Boolean> holds) throws Exception {

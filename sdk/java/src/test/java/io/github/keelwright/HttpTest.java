@@ -33,7 +33,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -259,7 +258,6 @@ class HttpTest {
     assertEquals(List.of(), Cluster.takeNotes("billing"));
   }
 
-  /** It is marked as expected to fail, as internal/knownbug does in Go. */
   @Test
   void aCallThatIsSentAgainAfterATimeoutOnAllOfCountsOnce() {
     var gaveUp = new CountDownLatch(1);
@@ -269,10 +267,27 @@ class HttpTest {
       gaveUp.countDown();
       BILLING.sendAsync(get("/"), BodyHandlers.discarding()).join();
     });
+    assertEquals(committed ? List.of("charged") : List.of(), Cluster.takeNotes("billing"));
+
+    assertTrue(Cluster.commits(desk, () -> { // a control, in which both are meant
+      var first = BILLING.sendAsync(get("/"), BodyHandlers.discarding()).thenApply(HttpResponse::statusCode);
+      BILLING.sendAsync(get("/"), BodyHandlers.discarding()).join();
+      first.join();
+    }));
+    assertEquals(List.of("charged", "charged"), Cluster.takeNotes("billing"));
+  }
+
+  @Test
+  void aStageThatWasNotWaitedForIsNotMissingFromACommit() {
+    handler = (request, response) -> {};
+    var quote = new CompletableFuture<Void>();
+    boolean committed = Cluster.commits(desk, () -> {
+      BILLING.sendAsync(get("/debit"), BodyHandlers.discarding()).join();
+      quote.thenRunAsync(() -> BILLING.sendAsync(get("/credit"), BodyHandlers.discarding()).join(), Scope.propagating(Runnable::run));
+    });
+    quote.complete(null);
     List<String> notes = Cluster.takeNotes("billing");
-    var failure = assertThrows(AssertionError.class, () -> assertEquals(committed ? List.of("charged") : List.of(), notes),
-        "this test of known bug limit-17 now passes: remove its mark, and the bug from the known issues");
-    Assumptions.assumeTrue(false, "known bug limit-17: failed, as expected: " + failure.getMessage());
+    Cluster.knownBug("limit-7", () -> assertEquals(committed ? 2 : 0, notes.size()));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.util.HashSet;
 import java.util.List;
@@ -147,9 +148,11 @@ class PoolTest {
           return pool.getConnection(); // and a real one would set it up for the thread's tenant
         }
       };
-      for (DataSource choosing : List.of(new DelegatingDataSource(pool), new IsolationLevelDataSourceRouter(), byTenant)) {
+      var wrapper = (DataSource) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (self, method, args) -> method.invoke(pool, args));
+      for (DataSource choosing : List.of(new DelegatingDataSource(pool), new IsolationLevelDataSourceRouter(), byTenant, wrapper)) {
         assertTrue(assertThrows(IllegalArgumentException.class, () -> other.lend(choosing)).getMessage().contains("the pool itself"));
       }
+      other.lend(wrapper, 1, given -> given == wrapper);
     }
     assertThrows(IllegalStateException.class, () -> keelwright.lend(pool));
   }
