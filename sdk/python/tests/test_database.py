@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from typing import Any
+from unittest.mock import patch
 
 import psycopg
 import psycopg.rows
@@ -339,6 +340,7 @@ class Connections(Case):
 
         app = Process(self)
         getconn, app.pool.getconn = app.pool.getconn, slow
+        self.enterContext(patch("keelwright.psycopg._overridden", return_value=None))  # slow stands for the pool's own
         self.enterContext(ThreadPoolExecutor(1)).submit(value, app, "SELECT 1")
         self.addCleanup(over.set)
         self.assertTrue(hanging.wait(60))
@@ -466,13 +468,13 @@ class Settings(Case):
             "as it connects": {"connection_class": Regional},
             "by a computed name": {"configure": saying("SELECT set_config('app.' || 'region', 'north', false)")},
             "by a routine": {"configure": saying("SELECT choose('region')")},
-            "for each borrower": {"kind": for_each_borrower},
         }
         if hasattr(psycopg_pool.ConnectionPool, "check_connection"):  # since 3.2
             cases["in a check"] = {"check": north}
         for name, options in cases.items():
             with self.subTest(name):
                 self.assertEqual(value(Process(self, kwargs=AUTOCOMMIT, **options), "SELECT current_setting('app.region', true)"), "north")
+        self.assertRaisesRegex(TypeError, "overrides getconn", Process, self, kind=for_each_borrower)
 
     def test_a_reset_gives_the_pools_value_however_it_is_hidden(self) -> None:
         app = Process(self, kwargs={"options": "-c app.zone=east"})
