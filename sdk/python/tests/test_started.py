@@ -2,11 +2,13 @@
 
 import asyncio
 import threading
+import unittest
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
+import anyio
 from support import Case, async_process, notes
 
 import keelwright.aio
@@ -56,6 +58,34 @@ class Started(Case):
 
         asyncio.run(main())
         self.assertEqual(notes(), ["awaited"])
+
+    @unittest.skipUnless(hasattr(asyncio, "eager_task_factory"), "this Python has no eager tasks")
+    def test_tasks_start_as_they_did_on_a_loop_with_eager_tasks(self) -> None:
+        async def order_of_starts() -> list[str]:
+            async def note(what: str) -> None:
+                order.append(what)
+
+            order: list[str] = []
+            async with anyio.create_task_group() as group:
+                group.start_soon(note, "anyio's")
+                task = asyncio.create_task(note("asyncio's"))
+                order.append("caller")
+            await task
+            return order
+
+        async def forget_a_task(_tx: keelwright.aio.Transaction) -> None:
+            tasks.append(asyncio.create_task(asyncio.sleep(60)))
+
+        async def main() -> None:
+            asyncio.get_running_loop().set_task_factory(vars(asyncio)["eager_task_factory"])
+            before = await order_of_starts()
+            async with async_process() as app:
+                with self.assertRaisesRegex(AbortedError, "wait for it"):
+                    await app.kw.run(forget_a_task)
+            self.assertEqual(await order_of_starts(), before)
+
+        tasks: list[asyncio.Task[None]] = []
+        asyncio.run(main())
 
     def test_a_thread_or_an_executors_job_that_is_not_waited_for_aborts_the_transaction(self) -> None:
         def transfer(start: Callable[[Callable[[], None]], object], tx: Transaction) -> None:

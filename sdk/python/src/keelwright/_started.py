@@ -26,8 +26,15 @@ started: ContextVar[set[Work] | None] = ContextVar("keelwright_started", default
 
 def watch_running_loop() -> None:
     loop = asyncio._get_running_loop()
-    if loop and getattr(factory := loop.get_task_factory(), "func", None) is not _create_task:
-        loop.set_task_factory(functools.partial(_create_task, factory))
+    if not loop or hasattr(factory := loop.get_task_factory(), "notes_started"):
+        return
+    make_eager: Any = getattr(asyncio, "create_eager_task_factory", None)  # since 3.12
+    watching: Any = functools.partial(_create_task, factory)
+    # anyio knows an eager factory by its code, and then calls its constructor, since its own tasks must not start eagerly.
+    if make_eager and isinstance(factory, FunctionType) and factory.__closure__ and factory.__code__ is make_eager(None).__code__:
+        watching = make_eager(functools.partial(_construct_task, factory.__closure__[0].cell_contents))
+    watching.notes_started = True
+    loop.set_task_factory(watching)
 
 
 def unfinished(works: set[Work], scope: object) -> Work | None:
@@ -69,7 +76,11 @@ def _noted(future: Any) -> Any:
 
 
 def _create_task(factory: Any, loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> Any:
-    task = factory(loop, coroutine, **options) if factory else asyncio.Task(coroutine, loop=loop, **options)
+    return _construct_task(functools.partial(factory, loop) if factory else functools.partial(asyncio.Task, loop=loop), coroutine, **options)
+
+
+def _construct_task(constructor: Any, coroutine: Any, /, **options: Any) -> Any:
+    task = constructor(coroutine, **options)
     return _noted(task) if inspect.iscoroutine(coroutine) else task  # the loop also makes one to close a generator
 
 

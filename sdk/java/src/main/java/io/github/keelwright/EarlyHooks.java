@@ -25,9 +25,14 @@ record EarlyHooks(Predicate<Object> mayRunEarly) {
   /** Is {@link #check} for the commit of a connection, which a mapper may be making. */
   void checkCommit(Scope scope) throws SQLException {
     check(scope);
+    checkMappers(scope);
+  }
+
+  /** Refuses a caller that may put what it writes or reads in a shared cache. */
+  void checkMappers(Scope scope) throws SQLException {
     for (SharedCache cache : SharedCache.ofCallers()) {
       if (!mayRunEarly.test(cache)) {
-        throw GuardedConnection.refuse(scope, "the mapper that is committing may cache its changes before the Keelwright transaction's outcome is known: "
+        throw GuardedConnection.refuse(scope, "this mapper may cache rows before the Keelwright transaction's outcome is known: "
             + "turn its shared cache off, and say so with Keelwright.lend(pool, size, hook -> hook == SharedCache." + cache + ")");
       }
     }

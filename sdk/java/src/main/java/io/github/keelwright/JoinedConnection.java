@@ -141,6 +141,7 @@ final class JoinedConnection extends GuardedConnection {
     Object result = loan.use(() -> forward(target, method, args));
     if (result instanceof Statement statement) {
       statements.put(statement, new StatementText(method.getName().startsWith("prepare") ? (String) args[0] : null));
+      scope.agent.hooks.checkMappers(scope);
     }
     return result;
   }

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A mapper that may fill a cache which its sessions share, as soon as its own commit has returned. Inside a Keelwright transaction
+ * A mapper that may fill a cache which its sessions share, as soon as it has read a row or committed. Inside a Keelwright transaction
  * that cache would keep the values of one that then aborts, and a later one would write them back. The library cannot see the
- * mapper's settings, so it refuses such a commit. Turn the cache off, with any listener that runs after a commit,
+ * mapper's settings, so it refuses its statements and commits. Turn the cache off, with any listener that runs after a commit,
  * and then allow the constant in the last argument of {@link Keelwright#lend}.
  */
 public enum SharedCache {

@@ -147,6 +147,12 @@ class DataSourceTest {
     };
     var e = assertThrows(AbortedException.class, () -> keelwright.run(deposit));
     assertTrue(e.reason().contains("SharedCache.HIBERNATE"), e.reason());
+    var loading = assertThrows(AbortedException.class, () -> keelwright.run(transaction -> {
+      try (var connection = database.getConnection()) {
+        org.hibernate.StandIn.load(connection);
+      }
+    }));
+    assertTrue(loading.reason().contains("SharedCache.HIBERNATE"), loading.reason());
     off.add(SharedCache.HIBERNATE);
     keelwright.run(new Options().withReadYourWrites(), deposit);
     assertEquals(1001, balance());
