@@ -88,3 +88,21 @@ func TestAReplacedMachineSplitsNoPresumedAbort(t *testing.T) {
 		t.Logf("without the rule that %s: %s", without, strings.Join(r.Trace, "; "))
 	}
 }
+
+// See core-9. No store has such a fence yet.
+func TestOnlyAFenceInEveryStoreWouldOutlastAReplacedMachineAndASnapshot(t *testing.T) {
+	for m, want := range map[Resumption]string{
+		{Closes: AtOnce}:                         Split,
+		{Closes: Never}:                          Unclosed,
+		{Closes: OnceUnheld}:                     Split,
+		{Closes: AtOnce, NeedsWitness: true}:     Frozen,
+		{Closes: OnceUnheld, NeedsWitness: true}: Frozen,
+		{Closes: OnceFenced}:                     "",
+	} {
+		r := m.Explore()
+		if r.Violation != want {
+			t.Errorf("%+v: want %q, and got %+v", m, want, r)
+		}
+		t.Logf("%+v, %d states: %s", m, r.States, strings.Join(r.Trace, "; "))
+	}
+}
