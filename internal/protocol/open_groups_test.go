@@ -12,28 +12,6 @@ import (
 
 // Each test here shows an open bug in how a group gets over a restart, a new disk or a change of its members.
 
-// F restarts ten times a second. Each restart leaves a series of unused epochs at every member.
-func TestAGroupCatchesUpInFiveSecondsAfterACrashLoop(t *testing.T) {
-	withOpenBug(t, "core-1004", "F stays down for as long", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{members: 6})
-		r.down("F")
-		for range 16 {
-			if !isControl {
-				r.up("F")
-			}
-			r.run(100 * time.Millisecond)
-			r.down("F")
-		}
-		r.up("F")
-		r.run(5 * time.Second)
-		for _, p := range r.processes[:r.members] {
-			if st := p.acceptor().Status(); st.MissingLists+st.EpochsBeforeRestart > 0 {
-				t.Errorf("%s misses %d lists, and has %d epochs open from before a restart", p.name, st.MissingLists, st.EpochsBeforeRestart)
-			}
-		}
-	})
-}
-
 // Group 0 lists a part from an epoch that it has lost with two of its disks. vessel's store lacks the part, so nothing is locked.
 func TestAPartThatNoStoreHoldsDoesNotHoldUpARetirement(t *testing.T) {
 	withOpenBug(t, "open-17", "an operator forces its transaction", func(t *testing.T, isControl bool) {

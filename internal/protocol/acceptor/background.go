@@ -14,9 +14,13 @@ import (
 
 // fetchLists copies closed lists from the members that have them, newest first. It is how we
 // learn of closings in the ordinary course, and how an empty disk is filled.
-func (cu *catchUp) fetchLists() {
+func (cu *catchUp) fetchLists(turn []*series) {
 	budget := fetchesPerRound
-	for _, s := range slices.Backward(cu.ledger.live) {
+	if len(cu.ledger.incomplete) > 3*cu.cfg.Size {
+		budget += min(cu.emptyLists, maxEmptyFetches) // many restarts leave many epochs that were never used
+	}
+	cu.emptyLists = 0
+	for _, s := range slices.Backward(turn) {
 		if cu.now-s.fetchedAt >= fetchWait {
 			s.fetching, s.fetchedAt = nil, cu.now
 		}

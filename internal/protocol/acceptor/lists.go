@@ -52,7 +52,9 @@ func (cu *catchUp) onClosed(m protocol.Closed) {
 	s.fetching = s.fetching.Minus(protocol.Only(n))
 	if !s.Closed.Has(n) || s.Missing.Has(n) {
 		cu.stats.ListsCopied++
-		s.copiedAt = cu.now
+		if s.copiedAt = cu.now; len(m.List.Committed)+len(m.List.Aborted) == 0 {
+			cu.emptyLists++
+		}
 		cu.ledger.writeClosed(m)
 	}
 }

@@ -12,6 +12,7 @@ type peers struct {
 	*env
 
 	isolatedAt        protocol.Time      // when we last lacked a majority
+	restartHeardAt    protocol.Time      // when we last heard of a new incarnation
 	loopback          []protocol.Message // sent to ourselves
 	members           []member           // indexed by Member, ourselves included
 	incarnationsKnown uint64             // counts the incarnations that we have heard of

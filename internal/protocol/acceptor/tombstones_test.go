@@ -119,3 +119,28 @@ func TestANewDiskIsToldOfEverySeriesInPieces(t *testing.T) {
 		t.Errorf("it knows of %d series, and is informed: %v", len(blank.ledger.history), blank.peers.own().Informed)
 	}
 }
+
+func TestARoundOfMaintenanceIsBoundedHoweverManySeriesAreOpen(t *testing.T) {
+	const count = 2000
+	b := newBench()
+	for i := range count {
+		id := protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | protocol.SeriesID(i+1)
+		b.hear(1, 1, protocol.Series{ID: id, Incarnations: make([]protocol.Incarnation, 3), Reach: 4})
+	}
+	gossiped := map[protocol.SeriesID]bool{}
+	for end := b.now + 3*reminderInterval; b.now < end; {
+		b.sent = nil
+		b.Synced(b.now, b.log.written)
+		if b.Tick(b.now + maintenanceInterval); len(b.sent) > count/4 {
+			t.Fatalf("one round sent %d messages", len(b.sent))
+		}
+		for _, m := range b.sent {
+			if s, ok := m.(protocol.Series); ok {
+				gossiped[s.ID] = true
+			}
+		}
+	}
+	if len(gossiped) < count {
+		t.Errorf("only %d of %d series had a turn", len(gossiped), count)
+	}
+}

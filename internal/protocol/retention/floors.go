@@ -20,6 +20,29 @@ func (f *Floors) Raise(floor protocol.Epoch) {
 	}
 }
 
+// RaiseAll is Raise for many floors. A crash loop leaves thousands, which is too many to search once for each.
+func (f *Floors) RaiseAll(floors []protocol.Epoch) {
+	highest := f.BySeries()
+	for _, e := range floors {
+		if _, known := highest[e.Series]; !known {
+			*f = append(*f, e)
+		}
+		highest[e.Series] = max(highest[e.Series], e.Number)
+	}
+	for i, e := range *f {
+		(*f)[i].Number = highest[e.Series]
+	}
+}
+
+// BySeries is Of for every series.
+func (f Floors) BySeries() map[protocol.SeriesID]uint32 {
+	all := make(map[protocol.SeriesID]uint32, len(f))
+	for _, e := range f {
+		all[e.Series] = e.Number
+	}
+	return all
+}
+
 // Withhold takes out an epoch, and all that follow it in its series.
 func (f Floors) Withhold(e protocol.Epoch) {
 	if i := f.index(e.Series); i >= 0 {
