@@ -58,7 +58,9 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	var err error
 	for again := true; again; again = err == nil && reply.Failure != nil && c.follow(ctx, p, *reply.Failure) {
 		c.locateKey(ctx, p)
-		reply, err = c.askAboutKey(ctx, p.keyService, p.key, shard.None)
+		reply, err = c.putQuestion(ctx, steps.Outgoing{
+			Service: p.keyService, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)}, Sheddable: true, GivesWay: wasShed(failure),
+		})
 	}
 	switch why := reply.Failure; {
 	case err != nil:
@@ -73,12 +75,22 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	return commit{}, failure
 }
 
-// askAboutKey gives a store that fails a second in which to mend. The question changes nothing, so it may be repeated.
+// wasShed reports whether a try failed for want of room. To ask a full service about each of those would shed no load.
+func wasShed(err error) bool {
+	aborted, _ := err.(*AbortedError)
+	refused, _ := err.(*RefusedError)
+	return aborted != nil && aborted.Cause == CauseBusy || refused != nil && refused.Cause == CauseBusy
+}
+
 func (c *Client) askAboutKey(ctx context.Context, service, key string, slot shard.Slot) (steps.Reply, error) {
+	return c.putQuestion(ctx, steps.Outgoing{Service: service, Request: steps.Request{Kind: steps.Check, Slot: slot, Data: []byte(key)}})
+}
+
+// putQuestion gives a store that fails a second in which to mend. The question changes nothing, so it may be repeated.
+func (c *Client) putQuestion(ctx context.Context, question steps.Outgoing) (steps.Reply, error) {
+	question.MaxWait = math.MaxInt64
 	for began := time.Now(); ; {
-		reply, err := c.conn.Request(ctx, steps.Outgoing{
-			Service: service, MaxWait: math.MaxInt64, Request: steps.Request{Kind: steps.Check, Slot: slot, Data: []byte(key)},
-		})
+		reply, err := c.conn.Request(ctx, question)
 		if err != nil || reply.Failure == nil || reply.Failure.Cause != protocol.Failed || time.Since(began) >= flow.OutageAfter {
 			return reply, err
 		}

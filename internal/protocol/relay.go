@@ -45,6 +45,16 @@ func (m *Submit) HoldsLocks() bool {
 	return slices.ContainsFunc(m.Replicas, func(r Replica) bool { return r != 0 })
 }
 
+// HoldsLocksAt reports whether a given service does.
+func (m *Submit) HoldsLocksAt(service string) bool {
+	for i, r := range m.Replicas {
+		if r != 0 && m.Ops[i].Service == service {
+			return true
+		}
+	}
+	return false
+}
+
 // Results holds the Result of each service's Vote, in the order of the transaction's operations.
 type Results struct{ Values []string }
 

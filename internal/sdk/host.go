@@ -25,6 +25,7 @@ type Host struct {
 	store   WorkStore   // nil if the participant's store is not one
 	machine *steps.Host // touched only in the runner's turns
 	table   *steps.Table[*openWork]
+	rooms   steps.Rooms
 	origin  time.Time
 
 	leaseTimer *time.Timer
@@ -62,6 +63,7 @@ func newHost(p *Participant, s *Setup) *Host {
 		table: steps.NewTable(replica, steps.NewHolder[Work]), origin: time.Now(),
 	}
 	h.machine = steps.NewHost(p.machine, p.node, replica, h.handle)
+	h.rooms.Now, h.rooms.RoundTrip = h.now, &h.machine.RoundTrip
 	h.leaseTimer = time.AfterFunc(protocol.Never, h.expire)
 	return h
 }
@@ -103,6 +105,8 @@ func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *pro
 		h.release(key, route)
 	default:
 		switch entered, reply, err := h.enter(key, route.Tag, r.After, route); {
+		case err == nil && !h.findRoom(entered, key, r.First):
+			h.machine.Respond(route, steps.Failed(steps.WhyNoRoom(key.Service)))
 		case err == nil:
 			j := h.p.newJob(requestJob, protocol.Part{})
 			j.ctx.Context = withSpan(entered.Work.Context(), span)
@@ -126,6 +130,19 @@ func (h *Host) enter(key steps.Key, nonce uint64, after steps.Opening, route ste
 		}
 	}
 	return entered, reply, err
+}
+
+// findRoom reports whether a call that has entered may run. If not, it is as though it had not come.
+func (h *Host) findRoom(call *OpenCall, key steps.Key, first bool) bool {
+	if !call.Opens() {
+		call.Work.Place.Resume()
+	} else if !h.rooms.Take(&call.Work.Place, key, first) {
+		if h.table.Withdraw(call) {
+			h.spawn(func() { h.discard(call.Work) })
+		}
+		return false
+	}
+	return true
 }
 
 // release answers only when the locks are free, since the client's next try will want them.

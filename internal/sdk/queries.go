@@ -16,7 +16,15 @@ func (h *Host) query(key steps.Key, r steps.Request, route steps.Route) {
 	switch q := h.queries.Start(h.now(), key, r, route); {
 	case q == nil:
 	case r.Kind == steps.Check:
-		h.spawn(func() { h.check(q, key.Service, string(r.Data), r.Slot) })
+		place := new(steps.Place)
+		if r.Slot == shard.None && !h.rooms.Take(place, key, true) {
+			h.machine.Respond(h.queries.End(q), steps.Failed(steps.WhyNoRoom(key.Service)))
+			return
+		}
+		h.spawn(func() {
+			defer place.Leave(false)
+			h.check(q, key.Service, string(r.Data), r.Slot)
+		})
 	case h.queries.Await(q):
 		h.spawn(h.poll)
 	}

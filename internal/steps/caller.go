@@ -42,6 +42,7 @@ type callee struct {
 	usual    estimate
 	limit    flow.Limit // on the steps that have been sent and not answered
 	inFlight int
+	pace     pace
 	lostAt   protocol.Time // when a step last found it out of reach, or 0 if one has been answered since
 }
 
@@ -55,6 +56,8 @@ type Outgoing struct {
 
 	// MaxWait is how long to wait for a reply. If it is 0 the wait has no end, even for a service that is away.
 	MaxWait time.Duration
+	// Sheddable has a query wait for room as a try's first call does. With GivesWay it fails at once if the service is full.
+	Sheddable, GivesWay bool
 	// Done is called once, unless the request is cancelled. If no reply came, it gets a fatal failure.
 	Done func(Reply)
 
@@ -62,8 +65,8 @@ type Outgoing struct {
 	tag     uint64
 	message protocol.Message
 	began   protocol.Time
-	callee  *callee       // of a step
-	letIn   protocol.Time // by its limit; [protocol.Never] until then
+	callee  *callee       // of a request that needs room
+	letIn   protocol.Time // when it was given room; [protocol.Never] until then
 	wait    time.Duration
 	sent    int
 	bounced int // answers of acceptors that could not pass it on
@@ -95,11 +98,17 @@ func (o *Outgoing) Encode(tag uint64) {
 // Call sends a request that has been encoded.
 func (c *Caller) Call(now protocol.Time, o *Outgoing) {
 	usual := c.usual
-	if o.letIn = protocol.Never; o.Request.Kind == Step {
+	if o.letIn = protocol.Never; o.Request.Kind == Step || o.Request.Kind == Reserve || o.Sheddable {
 		o.callee = c.callee(o.Service)
+	}
+	if o.Request.Kind == Step {
 		usual = max(usual, o.callee.usual)
 	}
 	o.began, o.wait = now, leastWait+2*time.Duration(usual)
+	if o.GivesWay && o.callee.pace.full(now) {
+		c.turnAway(o)
+		return
+	}
 	c.pending[o.tag] = o
 	c.send(now, o)
 }
@@ -111,12 +120,18 @@ func (c *Caller) callee(service string) *callee {
 	return c.perService[service]
 }
 
-// waitsForRoom reports whether a step is still held back by its service's limit.
+// isNew reports whether a request's try holds no locks yet.
+func (o *Outgoing) isNew() bool { return o.Request.First || o.Sheddable }
+
+// counted reports whether a request counts against its service's limit. Only a step does, since the others run no handler and are quick.
+func (o *Outgoing) counted() bool { return o.Request.Kind == Step && o.letIn != protocol.Never }
+
+// waitsForRoom reports whether a request is still held back by its service's limit or pace.
 func (o *Outgoing) waitsForRoom() bool { return o.callee != nil && o.letIn == protocol.Never }
 
-// maxWaitForRoom is how long a request may wait for room. A try's first step holds no locks while it waits.
-func (o *Outgoing) maxWaitForRoom() time.Duration {
-	if o.Request.First {
+// WaitForRoom is how long a request may wait for room. A try's first step holds no locks while it waits.
+func WaitForRoom(first bool) time.Duration {
+	if first {
 		return flow.OutageAfter
 	}
 	return serviceWait
@@ -127,16 +142,25 @@ func (c *Caller) Abandon(o *Outgoing) {
 	if c.pending[o.tag] == o {
 		delete(c.pending, o.tag)
 		c.due.Cancel(o)
-		if o.letIn != protocol.Never {
-			o.callee.limit.Add(&o.callee.inFlight, -1)
-		}
+		o.count(-1)
 	}
 }
 
+func (o *Outgoing) count(n int) {
+	if o.counted() {
+		o.callee.limit.Add(&o.callee.inFlight, n)
+	}
+}
+
+func (o *Outgoing) findsRoom(now protocol.Time) bool {
+	to := o.callee
+	return (o.Request.Kind != Step || to.limit.Admits(now, to.inFlight, 0)) && (to.pace.take(now) || !o.isNew())
+}
+
 func (c *Caller) send(now protocol.Time, o *Outgoing) {
-	if to := o.callee; o.waitsForRoom() && to.limit.Admits(now, to.inFlight, 0) {
-		to.limit.Add(&to.inFlight, 1)
+	if o.waitsForRoom() && o.findsRoom(now) {
 		o.letIn = now
+		o.count(+1)
 	}
 	if len(c.relays) > 0 && !o.waitsForRoom() {
 		via := c.Peer(c.relays[(max(slices.Index(c.relays, o.Via), 0)+o.sent)%len(c.relays)])
@@ -174,9 +198,13 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 			r = Reply{Failure: &protocol.Why{Cause: protocol.Failed, Service: o.Service, Reason: err.Error()}, Fatal: true}
 		}
 		if o.callee != nil {
-			o.callee.lostAt = 0
+			if o.callee.lostAt = 0; r.Failure != nil && *r.Failure == *WhyNoRoom(o.Service) {
+				c.sendBack(now, o)
+				return
+			}
+			o.callee.pace.admitted()
 		}
-		if o.letIn != protocol.Never && r.Failure == nil { // a "no" is often quick where a "yes" would not be
+		if o.counted() && r.Failure == nil { // a "no" is often quick where a "yes" would not be
 			o.callee.limit.Answered(now, o.letIn, now-o.letIn)
 			o.callee.usual.observe(now - o.letIn)
 			c.usual.observe(now - o.letIn)
@@ -185,13 +213,27 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 	}
 }
 
+// sendBack has a request that its service had no room for wait here again.
+func (c *Caller) sendBack(now protocol.Time, o *Outgoing) {
+	if !o.waitsForRoom() { // or else this answers a repeat
+		o.callee.pace.refused(now, o.letIn)
+		o.count(-1)
+		o.letIn, o.wait = protocol.Never, mostWait
+		c.due.Set(o, now+mostWait)
+	}
+}
+
+func (c *Caller) turnAway(o *Outgoing) {
+	c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Busy, Service: o.Service}, Fatal: true, Unsent: o.sent == 0})
+}
+
 // onBounce takes one acceptor's word that it cannot pass a request on. Another may see better, and
 // one that has just started may not have heard of the service yet.
 func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
 	o.bounced++
 	fromMost := o.bounced >= len(c.relays) && 4*o.bounced >= 3*o.sent
 	// Once one step has waited for a service in vain, those that follow do not hold their locks for it.
-	lost := o.callee != nil && o.callee.lostAt != 0 && now-o.callee.lostAt < flow.OutageAfter
+	lost := o.Request.Kind == Step && o.callee.lostAt != 0 && now-o.callee.lostAt < flow.OutageAfter
 	switch {
 	case o.bounced < len(c.relays) && o.bounced == o.sent:
 		c.send(now, o)
@@ -217,12 +259,12 @@ func (c *Caller) Tick(now protocol.Time) protocol.Time {
 	next := c.Client.Tick(now)
 	c.due.Fire(now, func(o *Outgoing) {
 		switch {
-		case o.waitsForRoom() && now-o.began >= o.maxWaitForRoom():
-			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Busy, Service: o.Service}, Fatal: true})
+		case o.waitsForRoom() && now-o.began >= WaitForRoom(o.isNew()):
+			c.turnAway(o)
 		case o.MaxWait > 0 && o.sent == 0 && now-o.began >= min(o.MaxWait, flow.OutageAfter):
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.NoQuorum}, Fatal: true})
 		case o.MaxWait > 0 && now-o.began >= o.MaxWait:
-			if o.letIn != protocol.Never {
+			if o.counted() {
 				o.callee.limit.TimedOut(now, o.letIn)
 			}
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Timeout, Service: o.Service}, Fatal: true})

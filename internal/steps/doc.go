@@ -16,7 +16,7 @@
 //     it, and no other transaction can have it.
 //
 // Like the protocol, the package has no sockets, files or clock, and the SDK and the simulator both run it.
-// The simulator does without the gate, the holder and the queries.
+// The simulator does without the gate, the rooms, the holder and the queries.
 //
 //	table.go      a service's open work, and the three rules
 //	tally.go      the receipts that a caller has collected, and draft.go the transaction made of them
@@ -24,6 +24,7 @@
 //	messages.go   what is sent, and codec.go its bytes
 //	caller.go     the client's end of a call, which repeats it until it is answered
 //	gate.go       where tries wait under overload
+//	room.go       how much work a service takes from all its clients, and pace.go how one of them holds back
 //	host.go       the service's end
 //	audience.go   the acceptors that take telemetry from either end
 //	holder.go     one store's work, until it is prepared or discarded

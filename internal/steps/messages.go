@@ -58,6 +58,7 @@ type Reply struct {
 	Conflict bool          // a lock conflict happened on the way, whatever the handler made of it
 	Found    bool          // Value is a result or a record, even if it is empty
 	Sharded  bool          // a first shard has answered Await or Fetch, and others of its service may have parts
+	Unsent   bool          // the request never left the client, so there is nothing to release; this is not encoded
 	Value    []byte
 	Declines []*protocol.Why // of the further calls that a joined call went on without. Such a call has no Value, and these take its place
 }
