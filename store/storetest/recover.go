@@ -13,10 +13,10 @@ import (
 )
 
 // Three registers. Neither of the first two is above the other in both strings, and by their
-// bytes "9" is above "10", as it is not by their numbers.
+// bytes "9" is above "10", as it is not by their numbers. The second's proposal is above the first's promise, so no store may ignore it.
 var (
 	promise    = keelwright.Register{Promised: "9"}
-	acceptance = keelwright.Register{Promised: "10", Accepted: "0a"}
+	acceptance = keelwright.Register{Promised: "10", Accepted: "a0"}
 	highest    = keelwright.Register{Promised: strings.Repeat("f", 32), Accepted: strings.Repeat("f", 31) + "e"}
 	none       keelwright.Register
 )
