@@ -82,7 +82,7 @@ func (r record) held(raise keelwright.Register) (keelwright.Record, error) {
 		return keelwright.Record{}, errors.New(`/recover answered "held" without all of "roster", "promised" and "accepted"`)
 	}
 	got := keelwright.Register{Promised: *r.Promised, Accepted: *r.Accepted}
-	if got.Max(raise) != got {
+	if got.Raise(raise) != got {
 		return keelwright.Record{}, fmt.Errorf("/recover was asked to raise a register to %.40q, and answered with %.40q", raise, got)
 	}
 	return keelwright.Record{State: keelwright.PartHeld, Roster: r.Roster, Register: got}, nil

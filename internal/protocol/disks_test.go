@@ -93,6 +93,8 @@ type store struct {
 }
 
 type contents struct {
+	ignoresOutbid bool // as the shipped stores do; see keelwright.Register.Raise
+
 	held, fence []protocol.Part
 	floors      []protocol.Epoch
 	applied     []protocol.Part
@@ -132,6 +134,9 @@ func (s *store) Prepare(part protocol.Part, payload []byte, roster protocol.Rost
 func (c *contents) setRecord(part protocol.Part, roster protocol.Roster, raise protocol.Register) protocol.Record {
 	if c.records == nil {
 		c.records = map[protocol.Part]protocol.Record{}
+	}
+	if c.ignoresOutbid && raise.Accepted.Less(c.records[part].Register.Promised) {
+		raise = protocol.Register{Promised: raise.Promised}
 	}
 	c.records[part] = protocol.Record{State: protocol.PartHeld, Roster: roster, Register: c.records[part].Register.Max(raise)}
 	return c.records[part]

@@ -12,9 +12,8 @@ const (
 )
 
 // A Register is the highest ballot that a participant has promised, and the highest proposal that
-// it has been sent. The two rise separately, which is easier for a store than a comparison of one
-// with the other. To record a proposal below the promise does no harm: it was safe in its own
-// ballot, and the coordinator does not count it, since it sees the higher promise.
+// it has been sent. A store should ignore a proposal below the promise, which is as if its message had been lost. To record one
+// changes no outcome: it was safe in its own ballot, and the coordinator does not count it. But after a replacement it can keep a lock.
 type Register struct {
 	Promised, Accepted Ballot
 	Outcome            Outcome // proposed in Accepted

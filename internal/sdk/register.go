@@ -54,7 +54,7 @@ func recoverPart(ctx context.Context, store Store, part protocol.Part, raise pro
 		return protocol.Record{}, fmt.Errorf("its Recover returned the unknown state %d", r.State)
 	}
 	register, ok := parseRegister(r.Register)
-	if !ok || r.Register.Promised < wanted.Promised || r.Register.Accepted < wanted.Accepted {
+	if !ok || r.Register.Promised < wanted.Promised || max(r.Register.Accepted, r.Register.Promised) < wanted.Accepted {
 		return protocol.Record{}, fmt.Errorf("its Recover was given the register %q, and returned %q", wanted, r.Register)
 	}
 	if protocol.Roster(r.Roster).Services(part.ID) == nil {

@@ -18,7 +18,7 @@ func (db *DB) Recover(_ context.Context, part keelwright.Part, raise keelwright.
 		return keelwright.Record{}, err
 	case state == keelwright.PartHeld:
 		tx := db.held.Get(part)
-		if raised := tx.register.Max(raise); raised != tx.register {
+		if raised := tx.register.Raise(raise); raised != tx.register {
 			db.append(appendRegister(appendPart([]byte{recordRegister}, part), raised))
 			db.setRegister(tx, raised)
 		}

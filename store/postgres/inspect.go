@@ -84,7 +84,8 @@ const (
 	raiseHeldRegisters = `INSERT INTO keelwright_register AS r (part, promised, accepted)
 		SELECT part, promised, accepted FROM unnest($1::bytea[], $2::text[], $3::text[], $4::text[]) AS q (part, stem, promised, accepted)
 		WHERE stem IN (SELECT ` + stemOfGID + ` FROM pg_prepared_xacts) ORDER BY part
-		ON CONFLICT (part) DO UPDATE SET promised = greatest(r.promised, excluded.promised), accepted = greatest(r.accepted, excluded.accepted)`
+		ON CONFLICT (part) DO UPDATE SET promised = greatest(r.promised, excluded.promised),
+			accepted = CASE WHEN excluded.accepted < r.promised THEN r.accepted ELSE greatest(r.accepted, excluded.accepted) END`
 
 	// See checkLock. No check of the other parts can begin until the inspection ends.
 	readUnchecked = `SELECT part FROM unnest($1::bytea[]) AS part WHERE NOT pg_try_advisory_xact_lock_shared(` + checkLock + `)`

@@ -97,7 +97,7 @@ var basicBugs = []bug{
 		{store, "db.pending.set(appendPart([]byte{keyRegister}, tx.part), appendRegister(nil, r))", ""},
 	}},
 	{"register-falls", "A lower ballot overwrites a higher one in a register.", []edit{
-		{store, "raised := tx.register.Max(raise);", "raised := raise;"},
+		{store, "raised := tx.register.Raise(raise);", "raised := raise;"},
 	}},
 	{"register-dropped-by-abort", "An aborted part can be prepared again, with an empty register.", []edit{
 		{store, "db.fence.add(tx.part, keelwright.PartVetoed)", ""},

@@ -77,7 +77,7 @@ func (in *Inspector) Recover(ctx context.Context, part keelwright.Part, raise ke
 
 // heldAt reports whether Recover may say that a part is held. Its register is lower if it was prepared after the raise.
 func (f Finding) heldAt(raise keelwright.Register) bool {
-	return f.State == Held && !f.Unchecked && f.Register.Max(raise) == f.Register
+	return f.State == Held && !f.Unchecked && f.Register.Raise(raise) == f.Register
 }
 
 // RecoverOrFindHeld is Recover, for a store that can also find a held part without reading the fence. An inspection may

@@ -106,8 +106,8 @@ func (a *arguments) decidePart(m *mirror, p *program, o *op) (uses []string, end
 
 	case state == answerHeld && o.kind == recoverOp:
 		o.reservation = held
-		if register, roster := splitDetails(held.details); register.Max(o.raise) != register {
-			o.answer, o.reservation = state, &reservation{details: appendDetails(nil, register.Max(o.raise), roster), effects: held.effects, names: held.names}
+		if register, roster := splitDetails(held.details); register.Raise(o.raise) != register {
+			o.answer, o.reservation = state, &reservation{details: appendDetails(nil, register.Raise(o.raise), roster), effects: held.effects, names: held.names}
 			a.rewrites.addWithDetails(o.part, o.reservation)
 			return nil, false
 		}
