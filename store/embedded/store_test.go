@@ -23,6 +23,19 @@ func TestConformance(t *testing.T) {
 	}
 }
 
+func TestAProposalBelowThePromiseIsIgnored(t *testing.T) {
+	s, part := newSubject(t, vfs.NewCrashableMem(), false), keelwright.Part{Tx: keelwright.ID{7: 1}, Service: "yard"}
+	if err := s.Prepare(t.Context(), keelwright.Request{Part: part, Payload: []byte("k")}); err != nil {
+		t.Fatal(err)
+	}
+	promise := keelwright.Register{Promised: "03"}
+	for _, raise := range []keelwright.Register{promise, {Promised: "02", Accepted: "021"}} {
+		if got, err := s.Recover(t.Context(), part, raise); err != nil || got.Register != promise {
+			t.Fatalf("raising the register by %v gave %v, %v", raise, got.Register, err)
+		}
+	}
+}
+
 type subject struct {
 	*DB
 	t          *testing.T

@@ -47,6 +47,18 @@ var cases = []struct {
 	name string
 	run  func(ctx context.Context, t *testing.T, db *Database)
 }{
+	{"a proposal below another replica's promise is ignored", func(ctx context.Context, t *testing.T, db *Database) {
+		one, other := db.Store(), db.Store()
+		Check(t, one.Prepare(ctx, req))
+		promise, proposal := keelwright.Register{Promised: "03"}, keelwright.Register{Promised: "03", Accepted: "032"}
+		_, err := one.Recover(ctx, req.Part, promise)
+		Check(t, err)
+		for _, x := range []struct{ raise, want keelwright.Register }{{keelwright.Register{Promised: "02", Accepted: "021"}, promise}, {proposal, proposal}} {
+			if got, err := other.Recover(ctx, req.Part, x.raise); err != nil || got.Register != x.want {
+				t.Fatalf("raising the register by %v gave %v, %v", x.raise, got.Register, err)
+			}
+		}
+	}},
 	{"a prepare that lands after its sender died and a successor looked is found", func(ctx context.Context, t *testing.T, db *Database) {
 		dying, proxy := db.Proxied()
 		proxy.LoseCancels()
