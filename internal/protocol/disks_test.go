@@ -103,7 +103,7 @@ type contents struct {
 }
 
 func (c contents) clone() contents {
-	return contents{slices.Clone(c.held), slices.Clone(c.fence), slices.Clone(c.floors), slices.Clone(c.applied), slices.Clone(c.vetoed), maps.Clone(c.records)}
+	return contents{c.ignoresOutbid, slices.Clone(c.held), slices.Clone(c.fence), slices.Clone(c.floors), slices.Clone(c.applied), slices.Clone(c.vetoed), maps.Clone(c.records)}
 }
 
 func (c contents) isBelowFloor(part protocol.Part) bool {

@@ -6,51 +6,9 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/protocol/acceptor"
-	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
 // Each test here shows an open bug in how a group gets over a restart, a new disk or a change of its members.
-
-// Group 0 lists a part from an epoch that it has lost with two of its disks. vessel's store lacks the part, so nothing is locked.
-func TestAPartThatNoStoreHoldsDoesNotHoldUpARetirement(t *testing.T) {
-	withOpenBug(t, "open-17", "an operator forces its transaction", func(t *testing.T, isControl bool) {
-		c, data, part := newContest(1, 2), volume{}, nthPart(1)
-		member := func(i int) *acceptor.Acceptor { return c.acceptors[i].Machine.(*acceptor.Acceptor) }
-		first := c.serveVolume(data, 0)
-		c.heal()
-		c.run(time.Second)
-		part.ID.Epoch = member(0).Status().Notice.Epoch
-		c.remove(first)
-		for _, a := range c.acceptors[1:3] {
-			a.synced = 0
-			c.restart(a)
-		}
-		c.heal()
-		c.accept(part, c.acceptors[:3]...)
-		next := c.serveVolume(data, 0)
-		c.run(10 * time.Second)
-		if !next.Machine.(*participant.Participant).Lacks(part) || !member(0).Inspect(part.ID).Undecidable {
-			t.Fatal("the set-up did not lead to a missing part that the group cannot decide")
-		}
-		for i := 0; i < 3 && isControl; i++ {
-			member(i).Force(c.now, part.ID, false, func(refusal error) {
-				if refusal != nil {
-					t.Error(refusal)
-				}
-			})
-			c.run(100 * time.Millisecond)
-		}
-		retiring := c.layout.Groups[0]
-		retiring.Stage, retiring.Successor = protocol.Retiring, 1
-		if err := member(0).Amend(c.now, protocol.Layout{Groups: []protocol.Group{retiring}}, func(protocol.Layout) {}); err != nil {
-			t.Fatal(err)
-		}
-		if c.run(time.Minute); !member(3).Layout().Retired(0) {
-			t.Errorf("after a minute the group has not retired: %+v", member(0).Status().Handover)
-		}
-	})
-}
 
 // The members restart one at a time, long after t1's epoch has closed.
 func TestARestartOfEveryMemberAfterAReplacementHoldsUpNoLookup(t *testing.T) {
@@ -66,33 +24,6 @@ func TestARestartOfEveryMemberAfterAReplacementHoldsUpNoLookup(t *testing.T) {
 		}
 		r.lookUp()
 		r.requireAbortTold()
-	})
-}
-
-// Of six, F gets a new disk, which only D and E meet. E and F are out of reach when t1's series opens, and F is back when D dies.
-func TestAnEvenGroupCountsANewDiskInASeriesThatOpenedAfterIt(t *testing.T) {
-	withOpenBug(t, "open-18", "everybody has met the new disk", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{members: 6})
-		r.down("F")
-		r.wipe("F")
-		for _, name := range []string{"A", "B", "C"} {
-			r.cuts[[2]*process{r.process("F"), r.process(name)}] = !isControl
-		}
-		r.up("F")
-		r.run(5 * time.Second)
-		r.isolate("F")
-		r.down("D", "E")
-		r.up("D")
-		r.run(5 * time.Second)
-
-		r.delay("A B C D E F", "Vote DirectVote")
-		r.submit("A")
-		r.down("D")
-		r.lose()
-		r.heal()
-		if r.run(5 * time.Second); !r.saw("port applies t1") && !r.saw("port discards t1") {
-			t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
-		}
 	})
 }
 

@@ -42,14 +42,18 @@ func (d *Disk) drawIncarnation(random *rand.Rand) {
 	}
 }
 
+// OfOneDisk reports whether two incarnations are close together, as those of one disk are. To take two disks for one can
+// only name one that then abstains.
+func OfOneDisk(a, b protocol.Incarnation) bool { return min(a-b, b-a) <= maxLineage*maxIncarnationStep }
+
 // OfCommonestDisk returns an incarnation of the disk that most of the given ones ran on, and of those the first that is
-// commonest. Those of one disk are close together. To take two disks for one can only name one that then abstains.
+// commonest.
 func OfCommonestDisk(heard []protocol.Incarnation) (commonest protocol.Incarnation) {
 	most := 0
 	for _, a := range heard {
 		score := 0
 		for _, b := range heard {
-			if min(a-b, b-a) <= maxLineage*maxIncarnationStep {
+			if OfOneDisk(a, b) {
 				score += len(heard)
 			}
 			if a == b {
