@@ -60,9 +60,6 @@ func TestAHeldPartIsReleasedOrListedByPending(t *testing.T) {
 	for name, lost := range map[string]bool{"control, the disk is kept": false, "the disk is lost": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newShell(t)
-			if lost {
-				knownbug.Fails(t, "limit-31")
-			}
 			s.found(1)
 			const serve = "serve -p c/acceptor-0/acceptor.toml"
 			acceptor := s.start(serve, nil)
@@ -81,10 +78,10 @@ func TestAHeldPartIsReleasedOrListedByPending(t *testing.T) {
 				s.start(serve+" --rejoin-if-empty", nil)
 			}
 			defer must(keelwright.Start(s.ctx, profile, db)).Close()
-			for began := time.Now(); len(must(db.Held(s.ctx))) > 0; time.Sleep(200 * time.Millisecond) {
+			for ; len(must(db.Held(s.ctx))) > 0; time.Sleep(200 * time.Millisecond) {
 				if out, _ := s.command("pending -p c/admin.toml").Output(); strings.Contains(string(out), part.Tx.String()) {
 					return
-				} else if lost && time.Since(began) > 8*time.Second || s.ctx.Err() != nil {
+				} else if s.ctx.Err() != nil {
 					t.Fatalf("the part keeps its locks, and pending says:\n%s", out)
 				}
 			}

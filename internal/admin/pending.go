@@ -65,6 +65,7 @@ type Progress struct {
 	Age         time.Duration `json:"age_ns"` // since this coordinator took it up
 	// Phase is "voting", "probing", "yielding", "promising" or "accepting". It is "doubting" if the acceptors have no
 	// record of the transaction, and must hear from its services before they tell anybody that it aborted.
+	// It is "unclaimed" if a service keeps asking about it, and the acceptor knows too little to take it up.
 	Phase  string `json:"phase"`
 	Ballot string `json:"ballot"`
 
@@ -86,6 +87,8 @@ func (p Progress) WaitingFor() string {
 	switch {
 	case p.Phase == "voting" && awaited != "":
 		return awaited + " to vote"
+	case p.Phase == "unclaimed":
+		return "an acceptor that knows its epoch, or an operator to force it"
 	case p.Phase == "doubting" && awaited != "":
 		return awaited + " to say whether it applied its part, or an operator to force it"
 	case p.Phase == "doubting":

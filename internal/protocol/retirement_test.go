@@ -1,10 +1,12 @@
 package protocol_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
@@ -294,4 +296,56 @@ func TestAnOperatorCannotSpeakForAGroupThatRuns(t *testing.T) {
 			t.Errorf("%s took the operator's word that group 0 has retired", name)
 		}
 	}
+}
+
+// Group 0 lists a part from an epoch that it has lost with two of its disks. vessel's store lacks the part, so nothing is locked.
+func TestAPartThatNoStoreHoldsDoesNotHoldUpARetirement(t *testing.T) {
+	withControl(t, "an operator forces its transaction", func(t *testing.T, isControl bool) {
+		c, data, part := newContest(1, 2), volume{}, nthPart(1)
+		member := func(i int) *acceptor.Acceptor { return c.acceptors[i].Machine.(*acceptor.Acceptor) }
+		first := c.serveVolume(data, 0)
+		c.heal()
+		c.run(time.Second)
+		part.ID.Epoch = member(0).Status().Notice.Epoch
+		c.remove(first)
+		for _, a := range c.acceptors[1:3] {
+			a.synced = 0
+			c.restart(a)
+		}
+		c.heal()
+		c.accept(part, c.acceptors[:3]...)
+		next := c.serveVolume(data, 0)
+		c.run(10 * time.Second)
+		if !next.Machine.(*participant.Participant).Lacks(part) || !member(0).Inspect(part.ID).Undecidable {
+			t.Fatal("the set-up did not lead to a missing part that the group cannot decide")
+		}
+		for i := 0; i < 3 && isControl; i++ {
+			member(i).Force(c.now, part.ID, false, func(refusal error) {
+				if refusal != nil {
+					t.Error(refusal)
+				}
+			})
+			c.run(100 * time.Millisecond)
+		}
+		retiring := c.layout.Groups[0]
+		retiring.Stage, retiring.Successor = protocol.Retiring, 1
+		if err := member(0).Amend(c.now, protocol.Layout{Groups: []protocol.Group{retiring}}, func(protocol.Layout) {}); err != nil {
+			t.Fatal(err)
+		}
+		if c.run(time.Minute); !member(3).Layout().Retired(0) {
+			t.Errorf("after a minute the group has not retired: %+v", member(0).Status().Handover)
+		}
+		if isControl {
+			return
+		}
+		if listed, _ := member(3).Pending(c.now, 0, 10); len(listed) != 1 || listed[0].ID != part.ID {
+			t.Errorf("the successor lists %+v as pending", listed)
+		}
+		for i := 3; i < 6; i++ {
+			member(i).Force(c.now, part.ID, false, func(error) {})
+		}
+		if c.run(5 * time.Second); !slices.Contains(next.marker.finishes, part) {
+			t.Error("an operator has forced it at the successor, and the service still waits")
+		}
+	})
 }

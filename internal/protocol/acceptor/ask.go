@@ -30,13 +30,14 @@ func (rs *responder) onAsk(from *session, m protocol.Ask) {
 
 // answer tells the outcome, or else sees to it that the transaction gets one.
 func (rs *responder) answer(from *session, m protocol.Ask) {
-	if rs.announcer.tell(from, m.ID, m.Roster) {
+	if delete(from.account.strays, m.ID); rs.announcer.tell(from, m.ID, m.Roster) {
 		return
 	}
 	c, services := rs.underWay.find(m.ID), from.certify(m.ID, m.Roster)
 	if c == nil {
 		if c = rs.admission.admitRecovery(from, m.ID, services); c == nil {
 			rs.noteUnknownEpoch(from, m, services)
+			rs.noteStray(from, m, services)
 			return
 		}
 		c.graceUntil = rs.now + min(4*rs.peers.roundTrip(), flow.MaxQueueTime) + resubmitGrace*time.Duration(1+rs.peers.rank(m.ID.Epoch.Series))

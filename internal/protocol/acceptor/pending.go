@@ -15,7 +15,7 @@ import (
 type Progress struct {
 	ID     protocol.ID
 	Age    time.Duration
-	Phase  string          // voting, probing, yielding, promising or accepting; or doubting, if its abort is presumed
+	Phase  string          // voting, probing, yielding, promising or accepting; doubting, if its abort is presumed; or unclaimed, see strays.go
 	Ballot protocol.Ballot // while promising or accepting
 
 	Prepared []string          // the services known to hold their parts
@@ -27,7 +27,7 @@ type Progress struct {
 }
 
 // Pending describes the oldest of the transactions that we have been coordinating, or asking a holder's fellow services
-// about, for at least a given time, and counts them all.
+// about, or have been asked about in vain, for at least a given time, and counts them all.
 func (a *Acceptor) Pending(now protocol.Time, atLeast time.Duration, most int) (oldest []Progress, total int) {
 	type wait struct {
 		since    protocol.Time
@@ -41,6 +41,11 @@ func (a *Acceptor) Pending(now protocol.Time, atLeast time.Duration, most int) (
 		if x.presumed && x.held {
 			waits = append(waits, wait{x.began, func() Progress { return x.progress(now) }})
 		}
+	}
+	for id, s := range a.strays {
+		waits = append(waits, wait{s.since, func() Progress {
+			return Progress{ID: id, Age: now - s.since, Phase: "unclaimed", Prepared: s.holders, Services: s.services}
+		}})
 	}
 	waits = slices.DeleteFunc(waits, func(w wait) bool { return now-w.since < atLeast })
 	slices.SortFunc(waits, func(x, y wait) int { return cmp.Compare(x.since, y.since) })
