@@ -148,19 +148,6 @@ func TestAServiceThatIsDownAfterABlackoutKeepsNoLockOfAnother(t *testing.T) {
 	})
 }
 
-func TestALookupForAServiceThatDoesNotExistIsAnsweredByAMajority(t *testing.T) {
-	withOpenBug(t, "open-21", "C is up", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{})
-		m := protocol.Submit{Ops: []protocol.Op{{Service: "prot"}}}
-		m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
-		if r.submits["t1"], r.names[m.ID] = m, "t1"; !isControl {
-			r.down("C")
-		}
-		r.lookUp()
-		r.requireAbortTold()
-	})
-}
-
 func TestAnOddGroupPrunesWhileAMemberIsAway(t *testing.T) {
 	withOpenBug(t, "limit-25", "C is up", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})

@@ -182,7 +182,7 @@ func (c *Caller) send(now protocol.Time, o *Outgoing) {
 // Receive implements [protocol.Machine].
 func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
 	response, ok := m.(protocol.Response)
-	if !ok {
+	if !ok || response.Tag == protocol.NoServiceTag && response.Service == "" {
 		c.Client.Receive(now, from, m)
 		return
 	}

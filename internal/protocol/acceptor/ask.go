@@ -26,6 +26,21 @@ func (rs *responder) onAsk(from *session, m protocol.Ask) {
 	if !rs.reader.awaitRead(from, m) {
 		rs.answer(from, m)
 	}
+	if from.Role == protocol.RoleClient && len(m.Roster) == 0 && rs.awaitsAStranger(from, m.ID) {
+		id := m.ID.Bytes()
+		rs.net.Send(from.peer, protocol.Response{Tag: protocol.NoServiceTag, Body: id[:]})
+	}
+}
+
+// awaitsAStranger reports whether a lookup by id alone needs its first service, and we know of none with that tag.
+// A client that is restricted to some services learns that only of those.
+func (rs *responder) awaitsAStranger(from *session, id protocol.ID) bool {
+	db, s := rs.announcer.doubter, rs.ledger.series[id.Epoch.Series]
+	isFirst := func(name string) bool { return protocol.TagOf(name) == id.FirstService() }
+	if len(db.witnesses.firstServices(id)) > 0 || len(from.Services) > 0 && !slices.ContainsFunc(from.Services, isFirst) {
+		return false
+	}
+	return s == nil || db.doubts[id] != nil || !s.Closed.Has(id.Epoch.Number) && !rs.peers.canGoWide(s)
 }
 
 // answer tells the outcome, or else sees to it that the transaction gets one.
