@@ -2,6 +2,7 @@ package keelwrighttest_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -65,6 +66,22 @@ func TestAnOverloadOfKeyedCallsIsAnsweredInTime(t *testing.T) {
 	if calls.Wait(); late.Load() > 0 {
 		t.Errorf("%d of %d calls were neither refused nor decided within six seconds", late.Load(), offered)
 	}
+}
+
+func TestJoinedCallsPassTheirServicesLimit(t *testing.T) {
+	t.Parallel()
+	service := keelwrighttest.New(t).Serve(openVessel(t), "vessel")
+	for n := range 1 << 14 {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		_, call, err := service.Join(ctx, "vessel", keelwright.WorkInfo{Name: [16]byte{byte(n), byte(n >> 8)}, Client: "desk", First: true}, 0)
+		if err == nil {
+			_, _ = call.End(nil) // which leaves the work open
+		}
+		if cancel(); errors.Is(err, keelwright.ErrNoRoom) {
+			return
+		}
+	}
+	t.Error("the service opened work for every call, though none was prepared")
 }
 
 func dialMany(cluster *keelwrighttest.Cluster, n int) (clients []*keelwright.Client) {

@@ -58,3 +58,16 @@ func TestALowDiskRefusesNewWorkWhileAnotherMembersDiskHangs(t *testing.T) {
 		t.Error("new transactions are still refused once that disk works again")
 	}
 }
+
+func TestAKeyReservedElsewhereDoesNotPassAServicesLimit(t *testing.T) {
+	b := newBench()
+	b.Connected(b.now, 1000, protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}})
+	yard, acct := b.peers.service("yard"), b.admission.openAccount(protocol.Identity{Role: protocol.RoleClient})
+	yard.limit.Add(acct.partOf(yard), yard.limit.Max)
+	for holder, want := range []bool{true, false} {
+		m := protocol.Submit{Ops: []protocol.Op{{Service: "yard"}, {Service: "billing"}}, Replicas: make([]protocol.Replica, 2)}
+		if m.Replicas[holder] = 1; b.admission.hasRoomAt(yard, acct, m) != want {
+			t.Errorf("yard is full, and whether it takes a transaction with work at %s should be %v", m.Ops[holder].Service, want)
+		}
+	}
+}

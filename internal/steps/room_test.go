@@ -1,0 +1,121 @@
+package steps
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/client"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+// A yard is a service in virtual time, which does the work that it has room for in order.
+type yard struct {
+	Rooms
+	now      protocol.Time
+	queue    []func()
+	refusals []func()
+	entered  map[uint64]bool
+}
+
+func newYard() *yard {
+	y := &yard{entered: map[uint64]bool{}}
+	y.Now, y.RoundTrip = func() protocol.Time { return y.now }, new(atomic.Int64)
+	return y
+}
+
+// A wayToYard is one caller's network.
+type wayToYard struct {
+	services
+	yard   *yard
+	caller *Caller
+}
+
+func (w *wayToYard) Send(_ protocol.Peer, m protocol.Message) {
+	y, tag, place := w.yard, m.(protocol.Request).Tag, new(Place)
+	answer := func(reply []byte) func() {
+		return func() {
+			place.Leave(true)
+			w.caller.Receive(y.now, 0, protocol.Response{Tag: tag, Service: "yard", Body: reply})
+		}
+	}
+	if y.entered[tag] {
+		return
+	}
+	if y.entered[tag] = y.Take(place, Key{Service: "yard"}, true); y.entered[tag] {
+		y.queue = append(y.queue, answer(Reply{}.Encode()))
+	} else {
+		y.refusals = append(y.refusals, answer(Failed(WhyNoRoom("yard"))))
+	}
+}
+
+// For ten seconds a hundred clients offer four times what the service can do, and then half of it.
+func TestManyClientsShareAServicesLimit(t *testing.T) {
+	const burst = 10 * time.Second
+	for _, kind := range []Kind{Step, Reserve} {
+		y := newYard()
+		var callers []*Caller
+		for range 100 {
+			w := &wayToYard{yard: y}
+			w.caller = NewCaller(client.New(3, w, func([]protocol.Epoch) {}), w)
+			w.caller.SetEpochs([]protocol.Epoch{{}})
+			callers = append(callers, w.caller)
+		}
+		var offered, done, refusals int
+		var slowestFailure, lastFailure time.Duration
+		for ms := 1; y.now < burst+2*flow.LockTime; ms++ {
+			y.now += time.Millisecond
+			calls := ms % 2
+			if y.now < burst {
+				calls = 4
+			}
+			for range calls {
+				began := y.now
+				o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: kind, First: true}, Done: func(r Reply) {
+					if r.Failure != nil {
+						slowestFailure, lastFailure = max(slowestFailure, y.now-began), y.now
+					} else if y.now < burst {
+						done++
+					}
+				}}
+				offered++
+				o.Encode(uint64(offered))
+				callers[offered%len(callers)].Call(y.now, o)
+			}
+			next := min(len(y.queue), 1)
+			answers := slices.Concat(y.refusals, y.queue[:next])
+			refusals, y.refusals, y.queue = refusals+len(y.refusals), nil, y.queue[next:]
+			for _, answer := range answers {
+				answer()
+			}
+			for i := ms % 10; i < len(callers); i += 10 {
+				callers[i].Tick(y.now)
+			}
+		}
+		if done < 9500 || refusals > done || slowestFailure > flow.OutageAfter+2*mostWait || lastFailure > burst+flow.LockTime {
+			t.Errorf("kind %d: of 10,000 that the service can do, %d were done, and it refused %d. A failure took %v, and the last came at %v",
+				kind, done, refusals, slowestFailure, lastFailure)
+		}
+	}
+}
+
+// Each of 400 tries a second waits two seconds for its own function, which is no sign of an overload.
+func TestSlowClientsDoNotMakeAServiceSeemFull(t *testing.T) {
+	y := newYard()
+	y.RoundTrip.Store(int64(time.Millisecond))
+	var open []*Place
+	for y.now < 20*time.Second {
+		y.now += time.Second / 400
+		place := new(Place)
+		if !y.Take(place, Key{Service: "yard"}, true) {
+			t.Fatalf("a try was refused at %v, with %d open", y.now, len(open))
+		}
+		place.Rest()
+		if open = append(open, place); len(open) > 800 {
+			open[0].Leave(true)
+			open = open[1:]
+		}
+	}
+}
