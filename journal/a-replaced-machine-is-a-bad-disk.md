@@ -32,6 +32,29 @@ The group can abort only because the new machine votes in C's seat. If it abstai
 
 So only the second row is beyond every design. The other two are the price of closing those series while a service is down, and an even group does not pay it.
 
+## An attempt to keep the group from aborting
+
+B and C cannot tell the two histories of step 4 apart, so a fix must keep the true group from aborting what every service has voted for. `verify/model/disputes/resumption.go` compares the rules that might.
+
+| the new machine helps to close an older epoch | a presumed abort needs a veto | result |
+| --- | --- | --- |
+| at once, as today | no | two outcomes |
+| never | no | The epoch never closes, so nothing in it is pruned, and neither `replace` nor `retire` ends. |
+| once each service has said that it holds nothing there | no | two outcomes |
+| at once, or after that | yes | Parts that every service holds wait for an operator, after one plain replacement. |
+| once each service has also saved that it will prepare nothing more there | no | one outcome |
+
+**The third rule was built,** since it needs no new record. It mends the history of the first row's test: the epochs stay open while a service is down, and nothing is discarded. But the old machine and the snapshot are a whole majority, and can begin new work in the old epoch.
+
+1. C is replaced. Both services say that they hold nothing, and the group closes the epoch.
+2. B is resumed. The services restart, and reach only B and C, which commit a new transaction in that epoch and tell its client.
+3. The services reach the true group before they hear of that, and it tells them to abort.
+
+To the true group that is the same as two late prepares of a transaction that nobody committed, whose locks P4 says it must release. The build also kept `replace` from ending while any service was down. So it was not kept.
+
+**The last rule is what is left to try.** A floor cannot be its fence, since a store that has one forgets what it applied, and no list has been chosen yet. It takes a new record in every store, users' own too, a new message, and an operator's way past a service that is gone for good.
+The model has no restored store, which would lose its fence.
+
 ## What follows
 
 The guarantees state it once: a replaced machine counts as one of the F bad disks until it is destroyed. The defences that exist stay, since they cover the likeliest histories beyond that, such as the old machine with one empty disk. No more are added.

@@ -78,4 +78,4 @@ In the audit's `force-and-groups` (seed 1394953254), `retire` waited for transac
 A trace showed ten such parts, and that an operator had forced every one. A service had been listed each, had discarded it on the order, and then found it missing. Its question was never answered,
 since an acceptor repeated an order for a presumed abort or a dropped list, and not in a lost epoch. It now does (`TestATransactionThatHasBeenForcedHoldsUpNoRetirement`), and the seed passes.
 
-Such a question still holds up a retirement if nobody has forced its transaction. The service's keys wait for it, and only its own group can show it to the operator.
+Such a question also held up a retirement if nobody had forced its transaction, which was [open-17](bugs/open-17-a-missing-part-holds-up-a-retirement.md).

@@ -70,7 +70,11 @@ func TestAnOverloadOfKeyedCallsIsAnsweredInTime(t *testing.T) {
 
 func TestJoinedCallsPassTheirServicesLimit(t *testing.T) {
 	t.Parallel()
-	service := keelwrighttest.New(t).Serve(openVessel(t), "vessel")
+	service, err := keelwright.Start(t.Context(), keelwrighttest.New(t).ServiceProfile("vessel"), openVessel(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer service.Close()
 	for n := range 1 << 14 {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		_, call, err := service.Join(ctx, "vessel", keelwright.WorkInfo{Name: [16]byte{byte(n), byte(n >> 8)}, Client: "desk", First: true}, 0)

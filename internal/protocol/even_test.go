@@ -252,29 +252,33 @@ func TestAnEvenGroupThatHasLostHalfItsDisksWaitsForAnOperator(t *testing.T) {
 	r.require("port discards t1", "vessel discards t1")
 }
 
-// Of six, F gets a new disk, which only D and E meet. E and F are out of reach when t1's series opens, and F is back when D dies.
 func TestAnEvenGroupCountsANewDiskInASeriesThatOpenedAfterIt(t *testing.T) {
-	withControl(t, "everybody has met the new disk", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{members: 6})
-		r.down("F")
-		r.wipe("F")
-		for _, name := range []string{"A", "B", "C"} {
-			r.cuts[[2]*process{r.process("F"), r.process(name)}] = !isControl
-		}
-		r.up("F")
-		r.run(5 * time.Second)
-		r.isolate("F")
-		r.down("D", "E")
-		r.up("D")
-		r.run(5 * time.Second)
+	t.Parallel()
+	t.Run("control, everybody has met the new disk", func(t *testing.T) { decideWithANewDisk(t) })
+	t.Run("only D and E have", func(t *testing.T) { decideWithANewDisk(t, "A", "B", "C") })
+}
 
-		r.delay("A B C D E F", "Vote DirectVote")
-		r.submit("A")
-		r.down("D")
-		r.lose()
-		r.heal()
-		if r.run(5 * time.Second); !r.saw("port applies t1") && !r.saw("port discards t1") {
-			t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
-		}
-	})
+// Of six, F gets a new disk, which some do not meet. E and F are out of reach when t1's series opens, and F is back when D dies.
+func decideWithANewDisk(t *testing.T, strangers ...string) {
+	r := startRig(t, rigSetup{members: 6})
+	r.down("F")
+	r.wipe("F")
+	for _, name := range strangers {
+		r.cuts[[2]*process{r.process("F"), r.process(name)}] = true
+	}
+	r.up("F")
+	r.run(5 * time.Second)
+	r.isolate("F")
+	r.down("D", "E")
+	r.up("D")
+	r.run(5 * time.Second)
+
+	r.delay("A B C D E F", "Vote DirectVote")
+	r.submit("A")
+	r.down("D")
+	r.lose()
+	r.heal()
+	if r.run(5 * time.Second); !r.saw("port applies t1") && !r.saw("port discards t1") {
+		t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+	}
 }

@@ -27,6 +27,16 @@ func TestARestartOfEveryMemberAfterAReplacementHoldsUpNoLookup(t *testing.T) {
 	})
 }
 
+func TestAnEvenGroupCountsANewDiskThatNobodyInReachHadMet(t *testing.T) {
+	withOpenBug(t, "open-18", "D has", func(t *testing.T, isControl bool) {
+		if isControl {
+			decideWithANewDisk(t, "A", "B", "C")
+		} else {
+			decideWithANewDisk(t, "A", "B", "C", "D")
+		}
+	})
+}
+
 // While C is away, vessel asks about a transaction that nobody has submitted, and port vetoes its part.
 func TestEveryVetoIsPrunedInTheEnd(t *testing.T) {
 	t.Parallel()

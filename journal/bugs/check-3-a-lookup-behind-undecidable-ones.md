@@ -1,6 +1,6 @@
 # check-3. A lookup waited behind thousands that could have no answer
 
-**Open.** The fix below misses a service whose disk is stalled. `TestLookupsThatWaitForAStalledDiskLeaveRoomForOneThatDoesNot` (`verify/sim`) shows that.
+**Fixed.**
 
 **How it showed.** At the end of the audit's `force`, one client looks up about 8,000 ids whose disks were all lost, and then later ones. Up to three of those, which had reached no service, were answered after 5.00 s (seeds 811515052 and 917780806). No lock waited.
 
@@ -8,6 +8,8 @@
 
 **Fix.** Lookups that look stuck from the start may take only half of the places (`looksStuck`, in `acceptor/orphans.go`).
 
-**Test.** `TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan` (`verify/sim`), for both cases.
+A service that answered pings, and had a stalled disk, did not look stuck. So now one also does if more of a credential's lookups wait for it than there are places left.
 
-**Cost.** Half as many of those lookups are under way at once. A first service that answers pings, and has a stalled disk, is not seen as a cause, so its lookups can still take every place.
+**Tests.** `TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan` and `TestLookupsThatWaitForAStalledDiskLeaveRoomForOneThatDoesNot` (`verify/sim`).
+
+**Cost.** While an acceptor is away, half as many lookups with one first service are under way at once.

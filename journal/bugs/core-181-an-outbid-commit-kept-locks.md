@@ -1,6 +1,6 @@
 # core-181. A commit that had been outbid kept locks after a replacement
 
-**Partly open.** It is a miss against P4. No outcome changes.
+**Partly open.** It is fixed in every store that Keelwright ships. It is a miss against P4. No outcome changes.
 
 **How it showed.** In the model, with three ballots and one empty disk, and then in a schedule of the real code. A majority accepted a commit, and one of its members was replaced. A higher ballot chose an earlier abort, on the services' promises.
 The commit's proposal then reached the services late, and the abort's never did. They took that for a replaced machine's commit, and kept their locks for an operator.
@@ -13,8 +13,8 @@ The commit's proposal then reached the services late, and the abort's never did.
 
 Somebody else has gone through merged requests, a promise that was never synced, and a part that is prepared again, and found no break: a report is always the store's own record, and counts only if that shows the ballot.
 
-**What is open.** The late proposal is still recorded by a process that has not seen the promise: another replica, or one that has restarted and has yet to find the part. That case of the test is expected to fail.
-Any one service that discards its part ends the wait for the others. Otherwise `force` does, after the retention.
+**Another replica.** The late proposal was still recorded by a process that had not seen the promise. Only the store can compare the two in one step, so now it ignores a proposal below its promise (`Register.Raise`).
+The tests are `TestAProposalBelowThePromiseIsIgnored` (`store/embedded`), a case of the SQL stores' suite, and a case of the test above. It costs nothing, and no format changed.
 
-**Why the rest stays.** Afterwards such a register is the same as one that accepted a commit and then promised, whose part must be kept. Only the store could compare the two in one step, and that changes the contract of every store, users' own too.
-To undo core-9's fix would bring back a split, which is worse.
+**What is open.** A store of one's own, or a service that keeps its own records, may still record it, as the contract of `9d016a19` told it to. That case of the test is expected to fail.
+Any one service that discards its part ends the wait for the others. Otherwise `force` does, after the retention. To demand the new rule would stop those programs for the sake of a rare wait.

@@ -1,9 +1,14 @@
 # open-18. In an even group, a series can name a dead disk for a healthy member
 
-**Open.** The simulator found [the part that is fixed](../even-groups.md#what-is-left).
+**Partly open.** The simulator found [the part that is fixed](../even-groups.md#what-is-left).
 
 **How it showed.** The member abstains in that series, so the group survives one loss fewer there than it promises. No answer is wrong.
 
-**Cause.** For a member that is out of reach, an opener names the disk that most of the others last heard of. They may not have met the new one. No further fix has been tried.
+**Cause.** For a member that is out of reach, an opener named the disk that most of the others had last heard of. They may not have met the new one.
 
-**Test.** `TestAnEvenGroupCountsANewDiskInASeriesThatOpenedAfterIt` (`internal/protocol`), in which four of six are up and locks outlast five seconds.
+**Fix.** It names the latest of those disks (`ofLatestDisks`, in `acceptor/mint.go`). Its series show their order, and a disk that no series names is taken to be new.
+
+**Test.** `TestAnEvenGroupCountsANewDiskInASeriesThatOpenedAfterIt` (`internal/protocol`).
+
+**What is open.** If nobody in the opener's reach has met the new disk, the series still names the old one. To the opener that is the same as a member that is away with its old disk, and a seat that counted both would have two voters.
+It also names the wrong one if a peer has last met a short-lived disk that no series names. `TestAnEvenGroupCountsANewDiskThatNobodyInReachHadMet` is expected to fail.

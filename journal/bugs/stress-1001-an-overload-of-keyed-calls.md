@@ -1,11 +1,29 @@
 # stress-1001. With many clients, an overload of keyed calls stops nearly all commits
 
-**Open.** Found by the outside search under stress.
+**Fixed.** Found by the outside search under stress.
 
 **How it showed.** Two hundred clients offered 10,000 keyed calls a second to a cluster on two cores. Commits fell to almost none, refusals took up to 30 s, and calls still failed 20 s after the burst. Without keys, about 4,000 a second committed. No answer was wrong.
 
-**Cause.** A key's reservation, like a step, passes no limit that clients share, and each client begins by allowing 1,024 tries. Every keyed call that fails then asks the key's service about earlier tries, with no limit or deadline, so a refusal sheds no load.
+**Cause.** A key's reservation, like a step, passed no limit that clients share, and each client began by allowing 1,024 tries. Every keyed call that failed then asked the key's service about earlier tries, with no limit or deadline, so a refusal shed no load.
 
-**Tried.** Without that question, commits still collapsed. With a gate of 16 tries as well, 1,500 a second committed, but recovery stayed slow. A limit that clients share, at the relay or the service, has not been tried.
+**Fix.**
 
-**Test.** `TestAnOverloadOfKeyedCallsIsAnsweredInTime` (`keelwrighttest`) overloads a slow store, and about 1,100 of 1,600 calls have no answer after six seconds. It shows the late refusals only, since the collapse takes whole cores.
+- Each replica bounds the work that a service has open, with the same adaptive limit as a coordinator's (`steps/room.go`). Steps, joined calls, reservations and questions about keys all pass it. Time that work spends waiting for its client counts only up to 32 round trips, so slow functions do not look like an overload.
+- A client that is turned away spaces out its new work for that service (`steps/pace.go`), so most of the excess is never sent.
+- A keyed call that was shed does not ask a full service about its key. It returns *unknown*, since only that service could say that the key is free.
+- A transaction passes a coordinator's limit for each service at which it has no work yet. A key that was reserved elsewhere used to exempt it.
+
+**Tried.** Without the question about the key, commits still collapsed. With a gate of 16 tries as well, recovery stayed slow.
+The plain limit failed for a store of 50 transactions a second: it took a queue of 128 for a slow service, and rose until the leases ended. Now, once many have ended, it falls to 32 and learns again (`Limit.Distrust`).
+
+**Tests.** `TestManyClientsShareAServicesLimit` and `TestSlowClientsDoNotMakeAServiceSeemFull` (`internal/steps`), `TestAnOverloadOfKeyedCallsIsAnsweredInTime` and `TestJoinedCallsPassTheirServicesLimit` (`keelwrighttest`), and `TestAKeyReservedElsewhereDoesNotPassAServicesLimit` (`acceptor`).
+The search's script was adapted to half the cores, clients and rate, and to time every kind of failure. Each row is one run.
+
+| calls | commits a second, late in the burst | slowest failure, s | calls that still waited 2 s after it |
+| --- | --: | --: | --: |
+| with keys, before | 74 | 17.6 | 19,021 |
+| with keys | 1,773 | 3.2 | 17 |
+| in steps | 3,205 | 1.7 | 2 |
+| without either | 2,022 | 1.3 | 2 |
+
+**Cost.** Under overload a keyed call gets *unknown* where it used to get *refused*, much later. A replica takes a sudden burst of at most 1,024 new tries for each service, and the rest wait. No format changed. An earlier client aborts a try that is turned away, as *busy*.
