@@ -113,7 +113,6 @@ func TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan(t *testing.T) {
 // An acceptor is away, and the first service of 8,000 lookups answers pings but finishes no sync. The client then makes
 // one that needs only other services. TestLookupsThatCannotBeAnsweredLeaveRoomForOneThatCan is the control.
 func TestLookupsThatWaitForAStalledDiskLeaveRoomForOneThatDoesNot(t *testing.T) {
-	t.Parallel()
 	lookUpBehindStuckOnes(t, func(w *world) {
 		w.killFor(time.Hour, w.acceptors[2])
 		w.inflict(fault{name: "slow disk", processes: w.stores[0].processes, syncTime: 1000 * time.Hour}, time.Hour)
