@@ -75,11 +75,11 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	return commit{}, failure
 }
 
-// wasShed reports whether a try failed for want of room. To ask a full service about each of those would shed no load.
+// wasShed reports whether a try failed as it may under overload, where leases end too. To ask a full service about each of those would shed no load.
 func wasShed(err error) bool {
 	aborted, _ := err.(*AbortedError)
 	refused, _ := err.(*RefusedError)
-	return aborted != nil && aborted.Cause == CauseBusy || refused != nil && refused.Cause == CauseBusy
+	return aborted != nil && (aborted.Cause == CauseBusy || aborted.Cause == CauseTimeout || aborted.Cause == CauseConflict) || refused != nil && refused.Cause == CauseBusy
 }
 
 func (c *Client) askAboutKey(ctx context.Context, service, key string, slot shard.Slot) (steps.Reply, error) {

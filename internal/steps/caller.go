@@ -3,6 +3,7 @@ package steps
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -34,6 +35,8 @@ type Caller struct {
 
 	usual      estimate // for any service, which follows the queues on the way
 	perService map[string]*callee
+	fullUntil  protocol.Time
+	overloaded atomic.Bool // until then
 }
 
 // A callee is what a caller knows of one service. A client cannot tell beforehand which services a try
@@ -56,7 +59,8 @@ type Outgoing struct {
 
 	// MaxWait is how long to wait for a reply. If it is 0 the wait has no end, even for a service that is away.
 	MaxWait time.Duration
-	// Sheddable has a query wait for room as a try's first call does. With GivesWay it fails at once if the service is full.
+	// Sheddable has a query wait for room as a try's first call does. With GivesWay it fails at once if the service is full,
+	// and under overload it waits no longer for an answer than for room.
 	Sheddable, GivesWay bool
 	// Done is called once, unless the request is cancelled. If no reply came, it gets a fatal failure.
 	Done func(Reply)
@@ -217,11 +221,15 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 func (c *Caller) sendBack(now protocol.Time, o *Outgoing) {
 	if !o.waitsForRoom() { // or else this answers a repeat
 		o.callee.pace.refused(now, o.letIn)
+		c.fullUntil = now + flow.LockTime
 		o.count(-1)
 		o.letIn, o.wait = protocol.Never, mostWait
 		c.due.Set(o, now+mostWait)
 	}
 }
+
+// Overloaded reports whether a service has had no room so lately that its backlog may still delay work. It is safe for concurrent use.
+func (c *Caller) Overloaded() bool { return c.overloaded.Load() }
 
 func (c *Caller) turnAway(o *Outgoing) {
 	c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Busy, Service: o.Service}, Fatal: true, Unsent: o.sent == 0})
@@ -257,9 +265,10 @@ func (c *Caller) finish(o *Outgoing, r Reply) {
 // Tick implements [protocol.Machine].
 func (c *Caller) Tick(now protocol.Time) protocol.Time {
 	next := c.Client.Tick(now)
+	c.overloaded.Store(now < c.fullUntil)
 	c.due.Fire(now, func(o *Outgoing) {
 		switch {
-		case o.waitsForRoom() && now-o.began >= WaitForRoom(o.isNew()):
+		case (o.waitsForRoom() || o.GivesWay && c.Overloaded()) && now-o.began >= WaitForRoom(o.isNew()):
 			c.turnAway(o)
 		case o.MaxWait > 0 && o.sent == 0 && now-o.began >= min(o.MaxWait, flow.OutageAfter):
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.NoQuorum}, Fatal: true})

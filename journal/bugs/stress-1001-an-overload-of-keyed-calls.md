@@ -11,6 +11,7 @@
 - Each replica bounds the work that a service has open, with the same adaptive limit as a coordinator's (`steps/room.go`). Steps, joined calls, reservations and questions about keys all pass it. Time that work spends waiting for its client counts only up to 32 round trips, so slow functions do not look like an overload.
 - A client that is turned away spaces out its new work for that service (`steps/pace.go`), so most of the excess is never sent.
 - A keyed call that was shed does not ask a full service about its key. It returns *unknown*, since only that service could say that the key is free.
+- A try that outlasts its lease under overload is not repeated, since the next would join the same queue.
 - A transaction passes a coordinator's limit for each service at which it has no work yet. A key that was reserved elsewhere used to exempt it.
 
 **Tried.** Without the question about the key, commits still collapsed. With a gate of 16 tries as well, recovery stayed slow.
