@@ -27,12 +27,12 @@ func TestARestartOfEveryMemberAfterAReplacementHoldsUpNoLookup(t *testing.T) {
 	})
 }
 
-func TestAnEvenGroupCountsANewDiskThatNobodyInReachHadMet(t *testing.T) {
+func TestAnEvenGroupCountsANewDiskThatNobodyHadMet(t *testing.T) {
 	withOpenBug(t, "open-18", "D has", func(t *testing.T, isControl bool) {
 		if isControl {
 			decideWithANewDisk(t, "A", "B", "C")
 		} else {
-			decideWithANewDisk(t, "A", "B", "C", "D")
+			decideWithANewDisk(t, "A", "B", "C", "D", "E")
 		}
 	})
 }

@@ -10,5 +10,5 @@
 
 **Test.** `TestAnEvenGroupCountsANewDiskInASeriesThatOpenedAfterIt` (`internal/protocol`).
 
-**What is open.** If nobody in the opener's reach has met the new disk, the series still names the old one. To the opener that is the same as a member that is away with its old disk, and a seat that counted both would have two voters.
-It also names the wrong one if a peer has last met a short-lived disk that no series names. `TestAnEvenGroupCountsANewDiskThatNobodyInReachHadMet` is expected to fail.
+**What is open.** If the opener has heard from nobody who has met the new disk, the series still names the old one. To the opener that is the same as a member that is away with its old disk, and a seat that counted both would have two voters.
+It also names the wrong one if a peer has last met a short-lived disk that no series names. `TestAnEvenGroupCountsANewDiskThatNobodyHadMet` is expected to fail.
