@@ -325,6 +325,38 @@ func TestAbortsDoNotWaitForEachOthersClaims(t *testing.T) {
 	}
 }
 
+// Each claim's trigger charges its own quay a fee, and takes one from quay 0.
+func TestNoWriteIsLostToCodeThatCatchesAGuardsRefusal(t *testing.T) {
+	dialect := dialect.Apart(t) // since such code makes every store in its database careful
+	for _, caught := range []string{"OTHERS", "OTHERS OR assert_failure"} {
+		t.Run(caught, func(t *testing.T) {
+			h := &harbor{Database: dialect.Database(t), t: t}
+			h.Do(quayTable, feeTable, `INSERT INTO quays VALUES (0, 10); CREATE TABLE tickets (id int PRIMARY KEY);
+				CREATE FUNCTION attempt(write text, otherwise text = 'SELECT') RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE write; EXCEPTION WHEN `+caught+` THEN EXECUTE otherwise; END';
+				CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+					PERFORM attempt('INSERT INTO fees VALUES (' || NEW.id || ')'), attempt('UPDATE quays SET n = n - 1 WHERE id = 0'); RETURN NULL; END $$;
+				CREATE TRIGGER charge AFTER INSERT ON quays FOR EACH ROW EXECUTE FUNCTION charge()`)
+			attempt := &reserve.Custom{Name: "attempt", Reserve: `SELECT attempt($1, $2)`}
+			h.serve(func(hold *reserve.Hold, payload string) {
+				if write, otherwise, has := strings.Cut(payload, " or "); has {
+					hold.Run(attempt, write, otherwise)
+				} else {
+					claimQuay(hold, payload)
+					ticket(hold, payload)
+				}
+			}, quayRoom, quays, tickets, attempt)
+			h.ok(h.together(func() error { return h.send(1, "1") }, func() error { return h.send(2, "2") })...)
+			h.wantNumber(`SELECT count(*) FROM fees`, 2)
+			h.wantNumber(`SELECT n FROM quays WHERE id = 0`, 8)
+			for n, write := range []string{`INSERT INTO fees VALUES (1)`, `UPDATE quays SET n = 8 WHERE id = 1`, `DELETE FROM quays WHERE id = 1`, `INSERT INTO tickets VALUES (1)`} {
+				h.want(h.send(10+n, write+` or SELECT`), keelwright.ErrConflict, heldNow)
+				h.want(h.send(20+n, write+` or DO 'BEGIN RAISE ''sold out''; END'`), keelwright.ErrConflict, heldNow)
+			}
+			h.ok(h.send(3, `SELECT 1 / 0 or SELECT`)) // the control
+		})
+	}
+}
+
 func TestDeferredKeysAreGuardedForServicesWithTheirOwnRolesAndSchemas(t *testing.T) {
 	yard, port := emptyHarbor(t), emptyHarbor(t)
 	services := []*harbor{yard, port}

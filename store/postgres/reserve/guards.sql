@@ -78,7 +78,7 @@ BEGIN
 			ELSIF NOT EXISTS (WITH RECURSIVE awaited (part) AS (SELECT keelwright_holder UNION SELECT h.part FROM awaited a, keelwright_held h
 					WHERE EXISTS (SELECT FROM keelwright_locks l WHERE l.key = {{template "key of abort's wait"}} AND l.part = a.part OFFSET 0))
 				SELECT FROM awaited a WHERE encode(a.part, 'hex') = current_setting('keelwright.part', true)) THEN
-				{{template "refuse change" .}} || ' (part ' || encode(keelwright_holder, 'hex') || ')';
+				DECLARE keelwright_why text := {{template "is held" .}} || ' (part ' || encode(keelwright_holder, 'hex') || ')'{{template "refuse"}};
 			END IF;
 		END LOOP;
 		{{- else}}
@@ -87,7 +87,7 @@ BEGIN
 				AND current_setting('keelwright.locked', true) <> '' -- an earlier release's takes do not say that they are
 				AND (pg_trigger_depth() > 1 OR current_setting('keelwright.taking', true) IS DISTINCT FROM {{literal .Label}}) THEN
 				IF current_setting('keelwright.part') = 'several' THEN
-					RAISE lock_not_available;
+					DECLARE keelwright_why text := 'the parts must go one by one'{{template "refuse"}};
 				END IF;
 				INSERT INTO keelwright_locks (key, part) SELECT {{template "key of lowering" .}}, h.part
 				FROM (SELECT decode(current_setting('keelwright.part'), 'hex')) AS h (part), (SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
@@ -200,7 +200,7 @@ WHEN unique_violation THEN
 		AND classid = to_regclass({{literal .Schema}} || '.keelwright_held')) THEN
 		RETURN NULL;
 	END IF;
-	RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Effect.Label}} || ' with this key is held by a Keelwright transaction just now';
+	DECLARE keelwright_why text := 'a row of ' || {{literal .Effect.Label}} || ' with this key is held by a Keelwright transaction just now'{{template "refuse"}};
 END ${{.Name}}$;
 
 CREATE TRIGGER {{.Name}} AFTER INSERT OR UPDATE ON {{.Effect.Table}} FOR EACH ROW
@@ -227,7 +227,7 @@ BEGIN
 	{{- with .Backs}}
 	IF EXISTS (SELECT FROM {{.Schema}}.{{.Name}} WHERE ({{template "referring" .}}) = ({{.ParentColumns "OLD."}}))
 		AND NOT EXISTS (SELECT FROM {{.Parent}} t WHERE ({{.ParentColumns "t."}}) = ({{.ParentColumns "OLD."}})) THEN
-		RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Effect.Label}} || ' that refers to this one is held by a Keelwright transaction just now';
+		DECLARE keelwright_why text := 'a row of ' || {{literal .Effect.Label}} || ' that refers to this one is held by a Keelwright transaction just now'{{template "refuse"}};
 	END IF;
 	{{- end}}
 	RETURN NULL;
@@ -301,8 +301,25 @@ END;
 {{- define "enable always"}}format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I', one.relation, one.tgname){{end}}
 {{- define "owns"}}(SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = {{.}}){{end}}
 
-{{- define "refuse change" -}}
-RAISE lock_not_available USING MESSAGE = 'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, ' ||
+{{/*
+This follows a declaration of keelwright_why. In a batch, the application's code must not catch the error and go on without its write. So it is one that OTHERS
+leaves out. In case a handler names it, the step also looks for a prepared statement, which no rollback removes. The steps of earlier releases do not.
+*/}}
+{{- define "refuse"}};
+	BEGIN
+		IF coalesce(current_setting('keelwright.batch_of', true), '') = '' THEN
+			RAISE lock_not_available USING MESSAGE = keelwright_why;
+		ELSIF current_setting('keelwright.locked', true) <> '' AND NOT {{template "a guard has refused"}} THEN
+			EXECUTE format('PREPARE keelwright_refusal AS SELECT %L', keelwright_why);
+		END IF;
+		RAISE assert_failure USING MESSAGE = keelwright_why;
+	END
+{{- end}}
+{{- define "a guard has refused"}}EXISTS (SELECT FROM pg_prepared_statement() s WHERE s.name = 'keelwright_refusal'){{end}}
+
+{{- define "refuse change"}}DECLARE keelwright_why text := {{template "is held" .}}{{template "refuse"}}{{end}}
+{{- define "is held" -}}
+'a row of ' || {{literal .Label}} || ' is held by a Keelwright transaction just now, ' ||
 	'so it cannot be {{if eq .Kind "claim"}}changed or referred to, and cannot be {{end}}deleted or given another key: try again once that has ended'
 {{- end}}
 

@@ -106,7 +106,7 @@ EXECUTE format('SELECT num_nulls(%s) > 0 OR EXISTS (SELECT FROM %s AS theirs WHE
 {{- end}}
 
 {{define "refuse reference" -}}
-RAISE lock_not_available USING MESSAGE = referrer || ' needs a row of ' || {{literal .Label}} || ' that is held by another Keelwright transaction just now: try again once that has ended'
+DECLARE keelwright_why text := referrer || ' needs a row of ' || {{literal .Label}} || ' that is held by another Keelwright transaction just now: try again once that has ended'{{template "refuse"}}
 {{- end}}
 
 {{/* A query for the tables that lack one of those triggers, and whether that is the deferred one. Its data is the claim. A condition on the trigger g, and a parenthesis, must follow. */}}

@@ -124,6 +124,18 @@ END {{.Quote}};
 	THEN EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND p.prosecdef AND NOT starts_with(p.proname, 'keelwright_'))
 		AND EXISTS (SELECT {{template "routines that set" .}} AND EXISTS (SELECT FROM pg_show_all_settings() s WHERE s.context = 'superuser' AND strpos(lower(p.prosrc), s.name) > 0)) END{{end}}
 
+{{/* The trials so far have had whatever Reserve has set, and the outcome will not. */}}
+{{define "try without its settings"}}
+		IF settings IS NOT NULL THEN
+			IF EXISTS (SELECT FROM unnest(settings[:][1:1], settings[:][2:2]) AS x (name, value)
+				WHERE x.name = 'keelwright.resets' OR coalesce(x.value, '') <> current_setting(x.name, true)) THEN
+				PERFORM {{.Schema}}.keelwright_put_back_{{.Hash}}(settings, true);
+				ignored := {{.AnnounceStep}};
+				{{- template "try both outcomes" .}}
+			END IF;
+		END IF;
+{{- end}}
+
 {{define "put settings back"}}
 		IF settings IS NOT NULL THEN
 			PERFORM {{.Schema}}.keelwright_put_back_{{.Hash}}(settings, true);

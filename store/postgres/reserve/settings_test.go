@@ -165,3 +165,19 @@ func TestAPrivilegedSettingErasesNoneThatALoginHasMade(t *testing.T) {
 	h.ok(h.send(2, ""), h.commit(2), h.send(3, ""), h.commit(3))
 	h.wantNumber(`SELECT count(*) FROM entries WHERE region = 'north'`, 2)
 }
+
+func TestNoVoteRestsOnASettingThatTheCommitWillLack(t *testing.T) {
+	const name = `SELECT set_config('app.clerk', '7', true)`
+	once, again := &reserve.Custom{Name: "once", Reserve: name}, &reserve.Custom{Name: "again", Confirm: name}
+	h := &harbor{Database: dialect.Apart(t).Database(t), t: t}
+	h.Do(`CREATE TABLE tickets (id int, clerk int DEFAULT current_setting('app.clerk')::int)`)
+	h.serve(func(hold *reserve.Hold, id string) {
+		if hold.Run(once); id == "2" {
+			hold.Run(again)
+		}
+		ticket(hold, id)
+	}, once, again, tickets)
+	h.want(h.send(1, "1"), errFailed, "integer")
+	h.ok(h.send(2, "2"), h.commit(2))
+	h.wantNumber(`SELECT sum(clerk) FROM tickets`, 7)
+}
