@@ -14,24 +14,23 @@ func TestEveryMarkNamesAScenarioAndAKnownIssue(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for m, bug := range knownBugs {
+	for m, s := range knownBugs {
 		if !slices.ContainsFunc(scenarios, func(sc scenario) bool { return sc.name == m.scenario }) {
 			t.Errorf("there is no scenario %s", m.scenario)
 		}
-		if !strings.Contains(string(readme), "["+bug+"]") {
-			t.Errorf("%s is not among the known issues, so remove its mark from %s", bug, m.scenario)
+		if !strings.Contains(string(readme), "["+s.bug+"]") {
+			t.Errorf("%s is not among the known issues, so remove its mark from %s", s.bug, m.scenario)
 		}
 	}
 }
 
-func TestAMarkCoversOneRuleOfOneScenario(t *testing.T) {
-	for m, bug := range knownBugs {
-		all := []violation{{promise: m.rule}, {promise: exactlyOnce}, {promise: m.rule}}
-		if fresh, known := sortOut(m.scenario, all); !slices.Equal(fresh, all[1:2]) || known[bug] != 2 {
-			t.Errorf("%v leaves %v, and counts %v", m, fresh, known)
-		}
-		if fresh, _ := sortOut("slice", all); !slices.Equal(fresh, all) {
-			t.Errorf("%v reaches another scenario", m)
-		}
+func TestAMarkCoversOneSymptomOfOneRuleOfOneScenario(t *testing.T) {
+	const slow = "took 3m to end, with 9 moves so far"
+	all := []violation{{promise: keepsRunning, detail: slow}, {promise: keepsRunning, detail: "panicked"}, {promise: exactlyOnce, detail: slow}}
+	if fresh, known := sortOut("mariadb-shards-kills", all); !slices.Equal(fresh, all[1:]) || known["open-34"] != 1 {
+		t.Errorf("the mark leaves %v, and counts %v", fresh, known)
+	}
+	if fresh, _ := sortOut("slice", all); !slices.Equal(fresh, all) {
+		t.Error("the mark reaches another scenario")
 	}
 }

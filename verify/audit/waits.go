@@ -137,6 +137,8 @@ func ruleFor(tx *transaction, rule string) string {
 	return rule
 }
 
+const withAMemberAway = "with a quorum, and a member away"
+
 // checkNeedless holds a wait that P4 allows, because a service is out, to the guarantees' list of
 // the cases in which Keelwright waits.
 func (c *checker) checkNeedless(tx *transaction, rule, what string, from, to time.Duration, n need) {
@@ -150,7 +152,11 @@ func (c *checker) checkNeedless(tx *transaction, rule, what string, from, to tim
 		}
 	}
 	if wait > goodSpell {
-		c.fail(ruleFor(tx, rule), tx.Tx, "%s %s after %v, the last %v with a quorum%s", n.asker, what, to-from, wait, c.machineDuring(to-wait, to))
+		whole, present := n, "with every member"
+		if whole.wholeGroup = true; c.waited(from, to, whole) <= goodSpell {
+			present = withAMemberAway
+		}
+		c.fail(ruleFor(tx, rule), tx.Tx, "%s %s after %v, the last %v %s%s", n.asker, what, to-from, wait, present, c.machineDuring(to-wait, to))
 	}
 }
 
