@@ -37,7 +37,13 @@ func TestAReplicaFromBeforeTheSplitHoldsNoPartOnceASlotHasMoved(t *testing.T) {
 				part := keelwright.Part{Tx: must(c.Begin(b.ctx(), op(deposit))).ID(), Service: service}
 				err := ways[way](b.ctx(), keelwright.Request{Part: part, Payload: []byte(deposit), Roster: []byte("roster")})
 				// A store gives up a call while its server seems silent, and a participant then repeats it.
-				b.eventually("the part is discarded", func() bool { return replica.Abort(b.ctx(), part) == nil })
+				b.eventually("the part is discarded", func() bool {
+					err := replica.Abort(b.ctx(), part)
+					if !errors.Is(err, context.Canceled) {
+						check(err)
+					}
+					return err == nil
+				})
 				return err
 			}
 			for way := range ways {
