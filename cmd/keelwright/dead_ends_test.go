@@ -13,8 +13,11 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
@@ -53,6 +56,37 @@ func TestAMistypedAdditionIsFinishedOnceOneMachineHasStarted(t *testing.T) {
 	s.ok("add c --acceptors "+strings.Join(slices.Delete(addresses, 1, 3), ","), "group 1 is taking transactions")
 	s.ok("revoke service/yard --authority c/authority.toml")
 	s.ok("retire c --group 0", "safe to switch off")
+}
+
+// The older groups are left as by an add, from another copy of the folder, whose activation reached none of them.
+func TestAGroupThatMayBeActiveIsNotReplacedAsAJoiningOne(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.eventually("status -p c/admin.toml", "1 of 1 acceptors are serving")
+	addresses := must(localcluster.FreeAddresses(5))
+	client, authority := must(admin.NewClient(must(config.Load(filepath.Join(s.dir, "c/admin.toml"))))), filepath.Join(s.dir, "c/authority.toml")
+	begin := func(id protocol.GroupID, at []string) (add string, notice pki.KeyID) {
+		add = "add c --acceptors " + strings.Join(at, ",")
+		s.interrupt(add, "starting")
+		s.start(fmt.Sprintf("serve -p c/acceptor-%d/acceptor.toml", id.Acceptor(0)), nil)
+		s.await("the group to be known", func() bool { client.Status(s.ctx); return client.Layout().Size(id) > 0 })
+		g, _ := client.Layout().Group(id)
+		return add, pki.Activating(uint16(id), g.Token)
+	}
+	add, notice := begin(1, addresses[:1])
+	s.ok(add)
+	if client.Status(s.ctx); !client.HasHeard(notice) {
+		t.Fatal("add activated a group, and left no notice")
+	}
+
+	_, notice = begin(2, addresses[1:4])
+	a := must(config.LoadAuthority(authority))
+	if err := a.Revoke(notice); err != nil {
+		t.Fatal(err)
+	}
+	client.Trust(s.ctx, a.Trust().Signed)
+	s.fails("replace c --acceptor 33 --with "+addresses[4], "may hold the only copy")
 }
 
 func TestAHeldPartIsReleasedOrListedByPending(t *testing.T) {

@@ -118,3 +118,9 @@ func (c *Client) LatestList() []byte {
 	trust, _ := c.keyring.Trust()
 	return trust.Signed
 }
+
+// HasHeard reports whether an entry is on a list that the client has been given, or that an acceptor had when it answered.
+func (c *Client) HasHeard(entry pki.KeyID) bool {
+	trust, _ := c.keyring.Trust()
+	return trust.Revokes(entry)
+}

@@ -74,6 +74,11 @@ func OtherMachines(holder string) KeyID { return listEntry("keelwright other mac
 // Ordered, on the trust list, excepts a machine from [OtherMachines]. It undoes no revocation of that machine's own.
 func Ordered(holderID KeyID) KeyID { return listEntry("keelwright ordered\x00%s", holderID) }
 
+// Activating, on the trust list, says that a group may have been made active.
+func Activating(group uint16, token uint64) KeyID {
+	return listEntry("keelwright activating\x00%d %d", group, token)
+}
+
 // listEntry makes a statement into something that goes on the trust list as a key does.
 func listEntry(format string, args ...any) KeyID {
 	sum := sha256.Sum256(fmt.Appendf(nil, format, args...))

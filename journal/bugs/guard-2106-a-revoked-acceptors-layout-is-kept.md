@@ -9,7 +9,7 @@
 **Fix.** The client keeps each layout with the certificate that gave it, and merges again from the rest when one is revoked (`internal/admin/tellers.go`). While it hears no majority of any group, it also asks and waits for the acceptors in its profile and all that have ever answered, whatever a layout says of them.
 A first version did that only until it had once heard a majority. The test showed that a console which had been running before the revocation then stayed blind.
 
-A process with an old profile still believes a revoked acceptor while no honest one answers, which is [limit-3](limit-3-a-restart-forgot-revocations.md). Services and clients merge layouts without their source, and nobody has tried this attack on them.
+A process with an old profile still believes a revoked acceptor while no honest one answers, which is [limit-3](limit-3-a-restart-forgot-revocations.md). Services and clients merge layouts without their source, which is [guard-3102](guard-3102-a-service-keeps-a-revoked-layout.md).
 
 **Test.** `TestACommandForgetsARevokedAcceptorsLayoutOnceItKnowsOfTheRevocation` (`cmd/keelwright`), in which the false layout hides both honest acceptors.
 

@@ -9,7 +9,7 @@
 **Fix.** `replace` gives a silent member's place to another machine without the group's own majority, if a sound majority of every group in service says that it is still joining. Those groups save the replacement. `add` can then finish, and the refusal of `--cancel` says so.
 
 We considered two other ways. A final stage that bars the activation would need a new format, and must win against an `add` that runs at the same time. Having the commands ignore a joining group is not safe, since a group that has lost its disks calls itself joining too.
-If an activation reached only acceptors that are now silent, the replacements are lost disks, which abstain, and the old keys are revoked.
+The first version missed an activation that had reached only the new group, which is [guard-3101](guard-3101-an-active-group-was-replaced-as-joining.md).
 
 **Test.** `TestAMistypedAdditionIsFinishedOnceOneMachineHasStarted` (`cmd/keelwright`). It takes the place of a marked test that demanded `--cancel` as the way out.
 

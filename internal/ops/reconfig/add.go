@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
@@ -82,10 +83,37 @@ func (o *Operator) admit(ctx context.Context, s survey, g protocol.Group) error 
 	if o.cancelled != nil && o.cancelled() {
 		return refuse("group %d is being cancelled, but its machines have been started: run this again to finish adding it", g.ID)
 	}
+	if announced, err := o.announceActivation(ctx, g); !announced {
+		return err
+	}
 	o.say("activating", "the services have connected to group %d", g.ID)
 	g.Stage = protocol.Active
 	o.Client.Amend(ctx, g)
 	return nil
+}
+
+// announceActivation reports whether a majority of each group in service has saved a notice that a group may be active.
+// The activation itself may reach only the group's own members, and replace must not take it for joining then.
+func (o *Operator) announceActivation(ctx context.Context, g protocol.Group) (bool, error) {
+	if o.sign == nil {
+		return true, nil
+	}
+	notice := pki.Activating(uint16(g.ID), g.Token)
+	list, err := o.sign(ctx, notice)
+	if err != nil {
+		return false, err
+	}
+	saved := o.Client.Trust(ctx, list.Signed)
+	for _, other := range inService(o.Client.Layout()) {
+		if admin.Count(saved, other, func(theirs *admin.Trust) bool {
+			t, err := pki.ParseTrust(list.Cluster, theirs.Signed, nil)
+			return err == nil && t.Revokes(notice)
+		}) < o.Client.Majority(other) {
+			o.say("enrolling", "waiting for a majority of group %d to record that group %d is ready", other, g.ID)
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // lateServices are those that an active group can reach, and a majority of this one cannot.

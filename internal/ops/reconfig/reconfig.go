@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -31,6 +32,8 @@ type Operator struct {
 	said Progress
 
 	cancelled func() bool // reports whether the group that is being added has been withdrawn; may be nil
+
+	sign func(context.Context, pki.KeyID) (*pki.Trust, error) // adds an entry to the authority's list; may be nil
 }
 
 // Progress is where a change has got to.
