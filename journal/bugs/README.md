@@ -122,7 +122,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | open |
 | [sql-6](sql-6-mariadb-votes-on-an-unfit-server.md) | MariaDB voted on a server that could lose the vote | fixed |
 | [sql-7](sql-7-a-late-answer-from-the-old-primary.md) | A late answer from a dead MariaDB primary counted as a vote | fixed |
-| [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | open |
+| [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | fixed |
 | [sql-9](sql-9-postgresql-18.md) | The reservation store did nothing on PostgreSQL 18 | fixed |
 | [sql-10](sql-10-a-session-setting-slips-in.md) | A session setting slipped into a joined call, and was then undone | fixed |
 | [sql-11](sql-11-a-silent-primary.md) | After a failover from a silent primary, parts stayed held | fixed |
@@ -280,7 +280,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-400](sql-400-hidden-triggers.md) | In MariaDB, a hidden trigger's write survived an abort | fixed |
 | [sql-401](sql-401-the-catalog-obeyed-a-limit.md) | In MariaDB, the store read only part of the catalog | fixed |
 | [sql-402](sql-402-mysql-was-accepted.md) | MySQL was accepted, and was not safe | fixed |
-| [sql-403](sql-403-a-standby-with-a-filter.md) | A MariaDB standby with a replication filter could be promoted without its commits | open |
+| [sql-403](sql-403-a-standby-with-a-filter.md) | A MariaDB standby with a replication filter could be promoted without its commits | fixed |
 | [sql-404](sql-404-safe-updates-stopped-the-service.md) | With sql_safe_updates, a MariaDB service never served | fixed |
 | [sql-405](sql-405-snapshot-isolation-failed-work.md) | With innodb_snapshot_isolation, joined work failed with error 1020 | fixed |
 | [sql-406](sql-406-repeats-of-one-key-were-slow.md) | Many repeats of one committed key were answered one at a time | fixed |
@@ -472,7 +472,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-20](record-20-a-stall-beside-a-low-disk.md) | While one disk was nearly full, a moment's stall of another acceptor had transactions refused | fixed |
 | [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | fixed |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
-| [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | open |
+| [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | fixed |
 | [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | open |
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | partly open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
@@ -550,7 +550,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [limit-20](limit-20-an-error-took-a-payload-to-the-acceptors.md) | A database's error took a payload to every admin, and to every acceptor's disk | fixed |
 | [limit-21](limit-21-a-change-of-stores-could-free-keys.md) | A change of stores could leave the keys behind | fixed |
 | [limit-28](limit-28-256-refused-events.md) | 256 refused events of one key stopped the whole outbox | fixed |
-| [limit-31](limit-31-pending-misses-a-forgotten-part.md) | `pending` does not list a part of which no disk knows | open |
+| [limit-31](limit-31-pending-misses-a-forgotten-part.md) | `pending` does not list a part of which no disk knows | fixed |
 | [limit-32](limit-32-a-hung-command-held-a-pause.md) | A command that hung under `pause` stopped its services for ever | fixed |
 | [loose-8](loose-8-a-test-demanded-early-work.md) | A test demanded that a store work before its check | fixed |
 | [loose-19](loose-19-a-test-was-fitted-to-the-board.md) | A test of the boards was changed to fit the code | fixed |
@@ -559,7 +559,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | fixed |
 | [open-13](open-13-a-lost-part-that-one-acceptor-knows.md) | A store works without a lost part that only an absent acceptor knows | open |
 | [open-14](open-14-a-late-repeat-and-a-plain-store.md) | A late repeat gets an error from a store that keeps no results | open |
-| [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | open |
+| [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | fixed |
 | [open-43](open-43-three-misleading-errors.md) | A closed client says that a transaction which it never sent may have committed | open |
 | [ops-1002](ops-1002-a-half-started-group-stays.md) | A mistyped `add` of which one machine has started cannot be undone | fixed |
 | [ops-1003](ops-1003-a-cancelled-machine-joined.md) | `add --cancel` left the group's keys valid, and a cancelled machine joined for good | fixed |
@@ -581,7 +581,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [outside-1011](outside-1011-a-cut-off-leader-lost-an-event.md) | An event was lost when the leader of its stream was cut off | fixed |
 | [outside-1012](outside-1012-no-cache-of-descriptions.md) | With pgx's `description_cache_capacity=0`, the service never served | fixed |
 | [part-1101](part-1101-a-waiting-backup-displaces-its-original.md) | A backup that waits for its check displaces its original | open |
-| [part-1102](part-1102-updates-before-the-word-reuse-indexes.md) | Updates between a restore and its word reuse indexes of the ledger | open |
+| [part-1102](part-1102-updates-before-the-word-reuse-indexes.md) | Updates between a restore and its word reuse indexes of the ledger | fixed |
 | [read-1](read-1-one-caller-withdraws-all.md) | One caller that gave up on a survey withdrew everybody's question | fixed |
 | [read-2](read-2-two-copies-beside-two-groups.md) | Two copies of a store each worked beside one group | fixed |
 | [read-3](read-3-a-doubt-timed-out.md) | A store that was known to lack a voted part worked after two seconds | fixed |
@@ -614,30 +614,30 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [user-1003](user-1003-a-space-became-part-of-an-address.md) | A space after a comma in `--acceptors` became part of the address | fixed |
 | [user-1004](user-1004-a-key-in-another-case-replaced-the-first.md) | A TOML key that was repeated in another case replaced the first | fixed |
 | [case-1001](case-1001-a-move-changes-values.md) | `shard add` changes committed values and deletes the originals | fixed |
-| [case-1002](case-1002-events-pass-each-other-in-a-move.md) | After a move, a key's newer event is published before its older ones | open |
+| [case-1002](case-1002-events-pass-each-other-in-a-move.md) | After a move, a key's newer event was published before its older ones | fixed |
 | [case-1007](case-1007-one-large-row.md) | One large row makes `shard add` try for ever | fixed |
 | [case-1008](case-1008-a-missing-grant-blames-the-data.md) | In MySQL, a missing `XA_RECOVER_ADMIN` was reported as damaged data | fixed |
 | [core-1005](core-1005-large-packets-stop-in-mid-session.md) | If UDP stops passing large packets in mid-session, nobody moves to TCP | open |
 | [core-2101](core-2101-a-quick-restart-before-any-commit.md) | A quick restart on a backup went unchecked until the agent had seen a commit | fixed |
 | [core-2102](core-2102-no-leap-after-a-move.md) | After a move to another cluster, a restored ledger reused its indexes | fixed |
 | [core-2103](core-2103-an-old-service-got-a-neighbours-parts.md) | A service of the earlier release stopped for a neighbour's parts | fixed |
-| [lang-2008](lang-2008-a-pool-behind-a-pooler.md) | With a library's pool behind PgBouncer, a vote of no can leave a session read-only | open |
+| [lang-2008](lang-2008-a-pool-behind-a-pooler.md) | With a library's pool behind PgBouncer, a vote of no can leave a session read-only | fixed |
 | [lang-2106](lang-2106-an-ignored-nested-transaction.md) | In Go, a function that ignored the refusal of a nested transaction committed without it | fixed |
 | [limit-1](limit-1-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
 | [limit-5](limit-5-rows-under-the-wrong-tenant.md) | Joined PostgreSQL work committed rows under the wrong tenant | fixed |
-| [limit-8](limit-8-a-migration-strands-an-abort.md) | A migration of a reservation's table can keep an aborted part held | open |
+| [limit-8](limit-8-a-migration-strands-an-abort.md) | A migration of a reservation's table kept an aborted part held | fixed |
 | [limit-10](limit-10-a-handlers-locks-end-early.md) | In MariaDB, a handler's locks could end before the outcome | open |
 | [limit-22](limit-22-another-shard-key.md) | A changed `WithShardKey` leaves rows in the wrong shard | fixed |
 | [limit-25](limit-25-nothing-is-pruned-while-a-member-is-away.md) | While an odd group's acceptor is away, nothing is pruned | open |
 | [limit-27](limit-27-a-killed-move.md) | A killed `shard add` needs a person | fixed |
-| [open-4](open-4-a-part-with-no-origin.md) | An abort of a part that `28b0bb78` made can delete another row after a rewrite | open |
-| [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passes some of the reservations' guards | open |
+| [open-4](open-4-a-part-with-no-origin.md) | An abort of a part that `28b0bb78` made can delete another row after its table is replaced | open |
+| [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passed some of the reservations' guards | fixed |
 | [open-6](open-6-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
 | [open-7](open-7-old-programs-at-a-split.md) | A program of `28b0bb78` that remains after a split can be answered wrongly | open |
 | [open-11](open-11-a-setting-that-no-text-shows.md) | A setting that no text shows could commit another value than the plain database | fixed |
 | [open-16](open-16-a-harmless-pause-of-triggers.md) | An aborted reservation stays held if triggers were disabled for a moment | open |
-| [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` cannot abort a claim with routines that it made after `Migrate` | open |
-| [open-21](open-21-a-lookup-for-no-service-waits.md) | A lookup whose first service does not exist gets no answer | open |
+| [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` could not abort a claim with routines that it made after `Migrate` | fixed |
+| [open-21](open-21-a-lookup-for-no-service-waits.md) | A lookup whose first service does not exist gets no answer | fixed |
 | [open-24](open-24-a-noticed-old-disk-loses-its-vote.md) | In an even group, an old disk that is noticed keeps locks beside a majority | open |
 | [open-26](open-26-more-is-admitted-than-can-be-finished.md) | A process is given more than its store can finish in five seconds | open |
 | [open-28](open-28-a-service-that-is-down-after-a-blackout.md) | After a majority has restarted, a service that is down keeps the others' locks | open |
@@ -648,9 +648,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-2001](ops-2001-upgraded-keys-stay-behind.md) | A move leaves an upgraded store's keys behind | fixed |
 | [ops-2002](ops-2002-a-first-shard-as-the-whole.md) | In a new cluster, a first shard without its setting serves as the whole service | fixed |
 | [ops-2003](ops-2003-a-rerun-deletes-the-only-copy.md) | After its target is restored, `shard add` deletes the only copy of a slot's rows | fixed |
-| [ops-2005](ops-2005-a-move-stops-a-neighbour.md) | A first move stops another service in the same store | open |
+| [ops-2005](ops-2005-a-move-stops-a-neighbour.md) | A first move stops another service in the same store | fixed |
 | [ops-2007](ops-2007-a-repair-does-not-drain.md) | A repair does not wait for a restored shard's held parts | fixed |
-| [ops-2008](ops-2008-a-generation-without-the-setting.md) | A restored first shard without `KEELWRIGHT_SHARDED` serves as the whole service | open |
+| [ops-2008](ops-2008-a-generation-without-the-setting.md) | A restored first shard without `KEELWRIGHT_SHARDED` serves as the whole service | fixed |
 | [outside-1007](outside-1007-a-collation-garbles-keys.md) | In MariaDB, a connection's collation garbled keys, results and events | fixed |
 | [outside-1008](outside-1008-the-fence-reads-another-slot.md) | In MariaDB, a connection's collation makes a move lose rows | fixed |
 | [part-1103](part-1103-an-untold-abort-holds-up-new-work.md) | An old abort that cannot be told holds up a restarted service | open |
@@ -663,7 +663,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-1008](shard-1008-a-lost-disk-comes-back.md) | A repair deletes the rows of a disk that comes back after a later move | fixed |
 | [shard-1009](shard-1009-a-transaction-from-before-the-split.md) | A move loses a write whose database transaction began before the split | fixed |
 | [shard-1010](shard-1010-joined-calls-go-to-a-dead-shard.md) | A client's joined calls never reach a slot's new owner while the former is down | fixed |
-| [shard-1011](shard-1011-await-across-a-move-and-a-restore.md) | After a restore across a move, `Await` misjudges what was lost | open |
+| [shard-1011](shard-1011-await-across-a-move-and-a-restore.md) | After a restore across a move, `Await` misjudges what was lost | fixed |
 | [shard-1012](shard-1012-a-refused-split.md) | A refused split changes an embedded store, so that `Update` fails | fixed |
 | [shard-2101](shard-2101-a-foreign-key-reaches-a-row-that-stays.md) | A foreign key's action changes a row whose slot stays | fixed |
 | [shard-2102](shard-2102-the-first-shards-backup-of-an-emptied-slot.md) | A repair deletes the first shard's backup of a slot that was emptied | fixed |
@@ -673,8 +673,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-2106](shard-2106-the-guard-lacks-a-schema.md) | The guard fails every write if `keelwright_slot` uses another schema | fixed |
 | [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | open |
 | [sql-1017](sql-1017-sold-out-of-what-a-custom-held.md) | `Take` said "sold out" of stock that a `Custom` only held | fixed |
-| [user-1007](user-1007-gorm-upsert-ids.md) | With the guide's GORM line for MariaDB, an upsert returned other rows' ids | open |
-| [core-1004](core-1004-a-crash-loop-stops-a-group.md) | One acceptor in a crash loop can stop a group of six | open |
+| [user-1007](user-1007-gorm-upsert-ids.md) | With the guide's GORM line for MariaDB, an upsert returned other rows' ids | fixed |
+| [core-1004](core-1004-a-crash-loop-stops-a-group.md) | One acceptor in a crash loop can stop a group of six | fixed |
 | [guard-2101](guard-2101-a-cancellation-revoked-an-active-group.md) | `add --cancel` revoked a group that became active while it ran | fixed |
 | [guard-2102](guard-2102-an-interrupted-cancellation.md) | An interrupted `add --cancel` could not be finished | fixed |
 | [guard-2103](guard-2103-a-revoked-service-stays-listed.md) | A service that was revoked by its file cannot be removed once the CA has been rotated | open |
@@ -699,15 +699,15 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-2105](lang-2105-a-refused-request-lost-its-ticket.md) | A WSGI request that was repeated after a refusal ran as an ordinary one | fixed |
 | [lang-2107](lang-2107-a-reused-key-looked-worth-retrying.md) | A library could not tell a reused key from a lost answer | fixed |
 | [lang-2108](lang-2108-a-unary-method-as-a-stream.md) | A unary gRPC method that was called as a stream always aborted | fixed |
-| [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright is told *aborted*, and its write stays | open |
+| [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright was told that nothing was applied | fixed |
 | [limit-7](limit-7-a-task-was-not-waited-for.md) | Python committed half a handler that did not wait for its task | fixed |
-| [limit-17](limit-17-a-timeout-on-allof.md) | In Java, a call still counts after a timeout on `allOf` | open |
-| [limit-18](limit-18-join-in-middleware.md) | `Join` in middleware can commit half a handler | open |
+| [limit-17](limit-17-a-timeout-on-allof.md) | In Java, a call counted twice if it was sent again after a timeout on `allOf` | fixed |
+| [limit-18](limit-18-join-in-middleware.md) | `Join` in middleware can commit half a handler | a limit |
 | [limit-33](limit-33-a-later-call-finds-its-replica-by-chance.md) | A later joined call finds its replica only by chance | open |
 | [limit-34](limit-34-a-temporary-table-looks-like-a-migration.md) | In MySQL, anybody's temporary table makes transactions wait | open |
-| [open-12](open-12-a-kept-outside-context.md) | A write with a kept `Outside` context outlasts an abort | open |
-| [open-17](open-17-a-missing-part-holds-up-a-retirement.md) | A part that no store holds can keep `retire` from ending | open |
-| [open-18](open-18-a-series-names-a-dead-disk.md) | In an even group, a series can name a dead disk for a healthy member | open |
+| [open-12](open-12-a-kept-outside-context.md) | A write with a kept `Outside` context outlasts an abort | a limit |
+| [open-17](open-17-a-missing-part-holds-up-a-retirement.md) | A part that no store holds can keep `retire` from ending | fixed |
+| [open-18](open-18-a-series-names-a-dead-disk.md) | In an even group, a series can name a dead disk for a healthy member | partly open |
 | [open-20](open-20-invented-transactions-shut-others-out.md) | A service's invented transactions have others' work refused | open |
 | [open-22](open-22-a-large-fleet-after-a-blackout.md) | With 4,000 endpoints on one machine, locks outlast five seconds after a blackout | open |
 | [open-25](open-25-empty-acceptors-on-very-slow-disks.md) | On very slow disks, locks outlast five seconds when two acceptors start empty | open |
@@ -722,9 +722,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-2101](sql-2101-relays-took-the-lease-from-each-other.md) | After a broker's outage, relays took the lease from each other and published nothing | fixed |
 | [sql-2102](sql-2102-a-stale-write-that-changed-nothing.md) | A stale write passed if a part had taken just the stated difference | fixed |
 | [sql-2103](sql-2103-a-guard-stopped-the-earlier-release.md) | A new guard made replicas of `9d016a19` refuse a table with a deferrable key | fixed |
-| [sql-2104](sql-2104-a-batch-erased-a-poolers-setting.md) | A batch erased a pooled session's own custom settings | open |
+| [sql-2104](sql-2104-a-batch-erased-a-poolers-setting.md) | A batch erased a pooled session's own custom settings | fixed |
 | [sql-2105](sql-2105-an-outcome-starved-behind-claims.md) | An outcome starved behind ever newer claims | fixed |
-| [stress-1001](stress-1001-an-overload-of-keyed-calls.md) | With many clients, an overload of keyed calls stops nearly all commits | open |
+| [stress-1001](stress-1001-an-overload-of-keyed-calls.md) | With many clients, an overload of keyed calls stops nearly all commits | fixed |
 | [user-1005](user-1005-a-path-was-escaped-afresh.md) | A Go service refused a joined path with a bar or a caret | fixed |
 | [user-1008](user-1008-close-discarded-a-handlers-work.md) | TypeScript's `close` discarded a handler's work before its vote | fixed |
 | [case-1003](case-1003-the-guides-backup-cannot-be-restored.md) | The guide's backup of MariaDB and MySQL could not be restored | fixed |
@@ -734,9 +734,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-2203](core-2203-a-move-missed-some-foreign-keys.md) | A move changed a row through a foreign key that it did not look for | fixed |
 | [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
 | [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | fixed |
-| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | open |
+| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | fixed |
 | [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | open |
-| [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | open |
+| [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | fixed |
 | [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | open |
 | [record-2001](record-2001-a-replica-loses-its-connections.md) | A MariaDB or MySQL replica that was cut off past the retention lost its connections for good | fixed |
 | [record-2007](record-2007-failing-work-keeps-a-standby-behind.md) | Failing work kept a MySQL standby behind, so the service stayed down | fixed |
@@ -763,3 +763,17 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [loose-18](loose-18-an-upgrade-wanted-fewer-commits.md) | The rolling upgrade wanted four commits in place of eight | fixed |
 | [loose-20](loose-20-a-store-with-only-its-name.md) | No test had a store that had only its name | fixed |
 | [open-45](open-45-tests-skipped-in-silence.md) | Some tests skipped themselves in silence | fixed |
+| [guard-3101](guard-3101-an-active-group-was-replaced-as-joining.md) | `replace` took an active group for a joining one | fixed |
+| [guard-3102](guard-3102-a-service-keeps-a-revoked-layout.md) | A service or client keeps a revoked acceptor's layout | open |
+| [lang-3001](lang-3001-a-stale-write-that-changed-the-key.md) | A stale write erased a commit if it also changed the row's key | fixed |
+| [lang-3002](lang-3002-a-rollback-dropped-a-change.md) | SQLAlchemy dropped a change after a conflict, and the rest committed | fixed |
+| [lang-3003](lang-3003-two-aborts-waited-for-each-other.md) | Two aborts waited for each other's claims for ever | fixed |
+| [lang-3004](lang-3004-a-load-filled-the-shared-cache.md) | Hibernate's shared cache kept an aborted value that it had only read | fixed |
+| [lang-3005](lang-3005-eager-tasks-broke-anyio.md) | Python's task factory broke anyio on a loop with eager tasks | fixed |
+| [lang-3006](lang-3006-code-caught-a-guards-refusal.md) | A part committed without a write, because its code had caught a guard's refusal | fixed |
+| [lang-3007](lang-3007-a-trigger-lost-its-writes-under-load.md) | Under plain load, a trigger that caught every error lost nearly all its writes | fixed |
+| [lang-3008](lang-3008-a-trial-had-a-setting-that-the-commit-lacked.md) | A commit was never applied if its trial had passed on a setting that `Reserve` made | fixed |
+| [limit-30](limit-30-a-mistyped-lookup-waits-an-hour.md) | After a majority's restart, a lookup for a mistyped service waited for the whole retention | fixed |
+| [ops-3001](ops-3001-a-repair-hid-an-old-shards-loss.md) | A repair emptied the slots of an earlier release's shard, and said nothing | fixed |
+| [record-3001](record-3001-a-decline-at-another-replica.md) | A step committed though another replica declined the next call | fixed |
+| [shard-3901](shard-3901-a-trigger-passed-the-guard-in-a-move.md) | A trigger that a move set off could write another shard's row | fixed |
