@@ -3,6 +3,7 @@ package mysql
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -35,6 +36,9 @@ func (w *work) admitStep(query string, from sqlwork.Sender) (traits, error) {
 	if err == nil && (own|stored)&asksToShare != 0 && !w.serial {
 		err = errAsksToShare
 	}
+	if err == nil && w.store.flavor.mayLoseLocks(own|stored) && !w.serial {
+		err = w.refuseUnread()
+	}
 	if err == nil {
 		err = w.settle()
 	}
@@ -42,6 +46,20 @@ func (w *work) admitStep(query string, from sqlwork.Sender) (traits, error) {
 		return 0, err
 	}
 	return own | stored, w.share(from, own|stored)
+}
+
+// refuseUnread has the store's later work begin with [lockingReads], if it may.
+func (w *work) refuseUnread() error {
+	switch {
+	case w.isolation != "":
+		return errSharedLock
+	case w.asStatements:
+		return errUnreadAsStatements
+	case !w.store.runsUnread.Swap(true):
+		slog.Warn("a step may run code that is built as it runs, or that the service's user may not see. " +
+			"So that its shared locks last until the outcome, every read in a step now locks its rows")
+	}
+	return errUnread
 }
 
 // admitJoined also refuses what a joined call could do in a database of its own, and cannot here.

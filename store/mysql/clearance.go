@@ -14,10 +14,10 @@ import (
 // A petition has what a transaction needs of another connection, between its last statement and its vote. The server takes several
 // times as long to count its migrations as to run a plain statement, and a copy costs a flush. So concurrent votes share both.
 type petition struct {
-	part     keelwright.Part
-	copy     string   // rows for keelwright_copy, if it needs any
-	services []string // that those add to the glossary
-	isWork   bool     // and so has not read its floor. If its reads lock, that would be in Forget's way.
+	part       keelwright.Part
+	copy       string   // rows for keelwright_copy, if it needs any
+	services   []string // that those add to the glossary
+	needsFloor bool     // it has not read that itself. If its reads lock, that would be in Forget's way.
 }
 
 // A clearance answers some petitions.
@@ -53,7 +53,7 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 		if p.copy != "" {
 			copies = append(copies, p.copy)
 		}
-		if p.isWork {
+		if p.needsFloor {
 			works = append(works, p.part)
 		}
 	}

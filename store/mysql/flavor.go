@@ -19,6 +19,7 @@ type flavor struct {
 	// need the driver's multiStatements; see [session.checkSingle]. Without the second, waits are ended from outside; see [session.watch].
 	hasCompounds   bool
 	misordersNames bool // see greatestFormatID
+	freesShared    bool // see errUnread
 	// join makes one text of some statements. The session is given if its settings are the application's.
 	join func(statements []string, in *session) string
 	// fail returns a statement that fails if a condition holds, with the error whose number is failure.

@@ -19,6 +19,7 @@ var mariaDB = &flavor{
 	series: "10.11",
 
 	hasCompounds: true,
+	freesShared:  true,
 	join: func(statements []string, in *session) string {
 		compound := "BEGIN NOT ATOMIC " + strings.Join(statements, "; ") + "; END"
 		if in == nil {

@@ -77,7 +77,20 @@ func whileOpen[T any](tx *guardedTx, query string, mayRepeat bool, call func(que
 	if errors.Is(err, errMayBeCut) {
 		tx.refused.Store(&err)
 	}
+	if found&writes != 0 && (found&runsCode != 0 || !tx.store.showsChange(query, result)) {
+		tx.allTraits |= locksRows
+	}
 	return result, err
+}
+
+// showsChange reports whether a result says that a row was changed. A write that changes nothing still locks its rows, as FOR UPDATE would.
+func (s *Store) showsChange(query string, result any) bool {
+	counted, ok := result.(sql.Result)
+	if !ok || s.countsFound && verbOf(query) == "update" {
+		return false
+	}
+	rows, err := counted.RowsAffected()
+	return err == nil && rows > 0
 }
 
 func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
@@ -251,18 +250,18 @@ func TestAHandlersLockLastsUntilTheOutcomeOrIsRefused(t *testing.T) {
 		"built as it runs":   "CALL build()",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "built as it runs" {
-				onlyMariaDB(t, "release of shared locks at the vote")
-				knownbug.Fails(t, "limit-10")
-			}
 			for _, way := range []string{"a handler", "a step"} {
 				db, req := dialect.Database(t), sqltest.Request(1, statement)
 				db.Do(`INSERT INTO counts VALUES ('voyage', 1)`, `CREATE PROCEDURE look() `+read+`LOCK IN SHARE MODE`,
 					`CREATE PROCEDURE build() `+built(`CONCAT('`+read+`LOCK IN ', REVERSE('ERAHS'), ' MODE')`))
 				req.Payload = append(req.Payload, "\nINSERT INTO counts VALUES ('booking', 1)"...)
 				store := open(t, db.DSN, runLines)
-				if err := holdAs(t.Context(), way, store, req); err != nil {
-					if name == "control" || !strings.Contains(err.Error(), "FOR UPDATE") {
+				err := holdAs(t.Context(), way, store, req)
+				if way == "a step" && errors.Is(err, keelwright.ErrConflict) { // as its client would
+					err = holdAs(t.Context(), way, store, req)
+				}
+				if err != nil {
+					if name == "control" || name == "built as it runs" || !strings.Contains(err.Error(), "FOR UPDATE") {
 						t.Errorf("%s got %v", way, err)
 					}
 					continue
@@ -281,8 +280,11 @@ func TestAHandlerKeepsARowThatItOnlyLockedAcrossARestart(t *testing.T) {
 	dialect, ctx := dialect.Apart(t), t.Context()
 	const lock, book = "SELECT n INTO @n FROM counts WHERE k = 'voyage' FOR UPDATE\n", "INSERT INTO counts VALUES ('booking', 1)"
 	dbs := map[string]*sqltest.Database{}
-	for _, way := range []string{"control", "a handler", "a handler with a long roster", "a step"} {
+	for _, way := range []string{"control", "a handler", "a handler with a long roster", "a step", "a step whose write changes nothing"} {
 		db, script := dialect.Database(t), lock+book
+		if strings.HasSuffix(way, "nothing") {
+			script = "UPDATE counts SET n = n\n" + book
+		}
 		if dbs[way] = db; way == "control" {
 			script = book
 		}

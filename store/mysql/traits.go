@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,10 +28,11 @@ const (
 	runsCode                        // be stored code, and so have statements of its own
 	setsAccount                     // change an account by a SET, which commits, and which MariaDB counts like any other
 	asksToShare                     // as sharesLocks, but only where the words for that were seen
-	locksRows                       // lock rows that it only reads
+	locksRows                       // lock rows that it does not change
+	isUnread                        // run code that the store cannot read
 
 	// unknown is for code that is built as it runs, or that the store's user may not see.
-	unknown = swallows | sharesLocks | locksRows | writes | usesSession | fillsSession | asksForLast | runsCode
+	unknown = isUnread | swallows | sharesLocks | locksRows | writes | usesSession | fillsSession | asksForLast | runsCode
 
 	// onWrite shifts traits to where they count only for SQL that writes. Those are a trigger's.
 	onWrite = 16
@@ -88,6 +90,13 @@ func wordsOf(sql string) words {
 			found[word+"."] = true
 		}
 	}
+}
+
+// asStatic is for SQL in which the server allows no EXECUTE, so that the word is only data or a name.
+func (w words) asStatic() words {
+	rest := maps.Clone(w)
+	delete(rest, "execute")
+	return rest
 }
 
 func (w words) hasAll(all []string) bool {
@@ -180,8 +189,12 @@ func (c code) reached(database string, w words, own traits) (found traits) {
 // traitsOf returns those of one of the application's statements: its own, and those of the stored code that it may run.
 func (c code) traitsOf(statement string) (own, stored traits) {
 	w := wordsOf(statement)
+	names := w
+	if w["execute"] && isSingle(statement) && slices.Contains(singleVerbs, verbOf(statement)) {
+		w = w.asStatic()
+	}
 	own = ownTraits(statement, w)
-	stored = c.reached(c.database, w, own) & always
+	stored = c.reached(c.database, names, own) & always
 	if !utf8.ValidString(statement) && strings.ContainsRune(withoutStrings(statement), utf8.RuneError) {
 		stored |= unknown // a name in another encoding could be any code's
 	}

@@ -22,6 +22,8 @@ func TestATraitIsFoundHoweverItsWordsAreSpelled(t *testing.T) {
 		"UPDATE t SET n = (@n /* counts */ := @n + 1)":     writes | usesSession | fillsSession,
 		"SELECT 1, 2 INTO a, @b":                           usesSession | fillsSession,
 		"EXECUTE IMMEDIATE 'DO GET_LOCK(1, 0)'":            unknown | namesLocks,
+		"UPDATE jobs SET state = 'execute'":                writes,
+		"DELETE FROM jobs; EXECUTE s":                      unknown,
 		"INSERT INTO t VALUES (LAST_INSERT_ID(), 'a@b.c')": writes | asksForLast,
 	} {
 		if got, _ := (code{}).traitsOf(sql); got != want {

@@ -23,19 +23,19 @@ const timeoutsSoFar = `(SELECT variable_value + 0 FROM information_schema.sessio
 // attemptThenWait makes an attempt that waits for no lock, and after a conflict one that waits briefly.
 // MariaDB counts a lock wait in whole seconds. Only its limit on a whole statement is finer, and that
 // must not end a statement that is merely slow, so it is for a part that would otherwise vote no anyway.
-func (s *Store) attemptThenWait(ctx context.Context, req keelwright.Request) error {
+func (s *Store) attemptThenWait(ctx context.Context, req keelwright.Request, serial bool) error {
 	if !s.flavor.hasCompounds { // and so only a statement that waits is ended
 		wait, end := s.waits.Begin(req.Priority)
 		defer end()
-		return s.attempt(ctx, req, max(wait, s.serverWait))
+		return s.attempt(ctx, req, max(wait, s.serverWait), serial)
 	}
-	err := s.attempt(ctx, req, 0)
+	err := s.attempt(ctx, req, 0, serial)
 	if number(err) != lockWaitTimeout || s.waits.Longest == 0 || ctx.Err() != nil {
 		return err
 	}
 	wait, end := s.waits.Begin(req.Priority)
 	defer end()
-	if err = s.attempt(ctx, req, wait); number(err) == statementTimeout {
+	if err = s.attempt(ctx, req, wait, serial); number(err) == statementTimeout {
 		return fmt.Errorf("%w: %w", errWaitedInVain, err)
 	}
 	return err
