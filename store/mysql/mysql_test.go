@@ -274,3 +274,7 @@ func TestTheConnectionsOfABurstAreGivenBack(t *testing.T) {
 		return db.Number(`SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE()`) < burst
 	})
 }
+
+func TestAReviewTakesNoRoundTripForEachFloor(t *testing.T) {
+	dialect.AReviewTakesNoRoundTripForEachFloor(t)
+}

@@ -1,7 +1,6 @@
 package mysql
 
 import (
-	"bytes"
 	"context"
 	"database/sql"
 	"encoding/hex"
@@ -141,16 +140,14 @@ func (t *slotTx) Drain(ctx context.Context, _ shard.Range) error {
 		return err
 	}
 	defer conn.Close()
-	end := bytes.Repeat([]byte{0xff}, len(keelwright.ID{})+1)
-	earlier, err := uncommitted(ctx, conn, nil, end)
+	earlier, err := uncommitted(ctx, conn, "TRUE")
 	for began := time.Now(); len(earlier) > 0 && err == nil; {
 		if time.Since(began) >= drainWait || sqlstore.Sleep(ctx, drainPoll) != nil {
 			return keelwright.ErrConflict
 		}
 		for len(earlier) > 0 && err == nil { // one by one, since a busy store's fence has many thousands of rows
 			var still []keelwright.Part
-			key := sqlstore.Key(earlier[0])
-			if still, err = uncommitted(ctx, conn, key, append(key, 0)); len(still) > 0 {
+			if still, err = uncommitted(ctx, conn, `part IN `+keys(earlier[:1])); len(still) > 0 {
 				break
 			}
 			earlier = earlier[1:]

@@ -177,3 +177,7 @@ func TestTheApplicationsPoolFindsThePrimaryAsTheStoreDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestAReviewTakesNoRoundTripForEachFloor(t *testing.T) {
+	dialect.AReviewTakesNoRoundTripForEachFloor(t)
+}

@@ -72,7 +72,11 @@ func (s *Store) forget(ctx context.Context, floors []keelwright.Epoch) error {
 		return err
 	}
 	s.anchor.Raised(floors)
-	for _, floor := range floors {
+	passing, err := s.withRowsBelow(ctx, floors)
+	if err != nil {
+		return err
+	}
+	for _, floor := range passing {
 		if err := s.prune(ctx, floor, pruneFence, sqlstore.PruneBatch); err != nil {
 			return err
 		}
@@ -87,6 +91,25 @@ func (s *Store) forget(ctx context.Context, floors []keelwright.Epoch) error {
 		}
 	}
 	return nil
+}
+
+// withRowsBelow returns the floors that have anything to prune. Each restart of an acceptor adds floors for a whole retention, and a
+// dead replica's parts wait for the review, so the others must cost no round trip. The order keeps each look to the index.
+func (s *Store) withRowsBelow(ctx context.Context, floors []keelwright.Epoch) ([]keelwright.Epoch, error) {
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
+	series, below := make([][]byte, len(floors)), make([][]byte, len(floors))
+	for i, floor := range floors {
+		series[i], below[i] = sqlstore.Range(floor)
+	}
+	rows, _ := s.outcomes.Query(ctx, `SELECT i - 1 FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS f (series, below, i) WHERE coalesce(
+		(SELECT part FROM keelwright_fence WHERE part >= series AND part < below ORDER BY part LIMIT 1),
+		(SELECT part FROM keelwright_register WHERE part >= series AND part < below ORDER BY part LIMIT 1)) IS NOT NULL`,
+		pgx.QueryExecModeCacheDescribe, series, below) // the rows have any error
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (keelwright.Epoch, error) {
+		i, err := pgx.RowTo[int](row)
+		return floors[i], err
+	})
 }
 
 // raise commits the floors in one transaction.
