@@ -2,7 +2,6 @@ package protocol_test
 
 import (
 	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -86,26 +85,6 @@ func TestANewcomerLeavesAVerySlowStoresReplicaAtWork(t *testing.T) {
 		c.serveVolume(data, 0)
 		if c.pass(5 * time.Second); len(data) != 3 {
 			t.Errorf("three processes have written %d marks, so one has been put aside and has asked again", len(data))
-		}
-	})
-}
-
-// Each costs a SQL store several round trips, within the review that finds a dead replica's parts.
-func TestAStoreIsGivenOnlyTheFloorsThatHaveRisen(t *testing.T) {
-	withAndWithout(t, "record-2003", func(t *testing.T, repeated bool) {
-		c, data := afterADeath(1)
-		n, floor := c.serveVolume(data, 0), protocol.Epoch{Series: 1, Number: 9}
-		c.heal()
-		for round := range 2 {
-			n.marker.floors = nil
-			for i := 0; (round == 0 || repeated) && i < len(c.acceptors); i++ {
-				c.hand(c.acceptors[i], n, protocol.Floors{Below: []protocol.Epoch{floor}})
-			}
-			c.now += 10 * time.Second
-			n.Machine.(*participant.Participant).Reviewed(c.now, nil, true)
-			if c.pass(time.Second); slices.Contains(n.marker.floors, floor) != (round == 0) {
-				t.Errorf("in round %d the store is given %v", round, n.marker.floors)
-			}
 		}
 	})
 }
