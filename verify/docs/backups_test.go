@@ -26,10 +26,12 @@ import (
 )
 
 // Every booking goes to a service on each kind of database. Under that load, each server crashes both before and after the backup.
+// The services leave parts held when they stop.
 func TestTheGuidesBackupRestoresToBooksThatAgree(t *testing.T) {
 	dir, blocks := t.TempDir(), readPage(t, root+"/docs/guides/backups.md").blocks
 	books := []*book{{name: "vessel", kind: localdb.Postgres}, {name: "billing", kind: localdb.MariaDB}}
-	leftOut := regexp.MustCompile(`(?m)^(begin customs|mysql ).*| customs`)
+	leftOut := regexp.MustCompile(`(?m)^(begin customs|customs=.*\n|mysql ).*| customs`)
+	check(t, os.WriteFile(dir+"/mysql", []byte("#!/bin/sh\nexit 1\n"), 0o755)) // or a line that is not left out would reach the machine's own server
 	recipe := func(i int) string { return leftOut.ReplaceAllString(blocks[i].text, "") }
 	t.Run("with MySQL", func(t *testing.T) {
 		_, err := exec.LookPath(filepath.Join(os.Getenv(localdb.MySQLPrograms), "mysqldump"))
@@ -102,9 +104,14 @@ func TestTheGuidesBackupRestoresToBooksThatAgree(t *testing.T) {
 	stop()
 	for _, b := range books {
 		b.stop()
+		b.leaveParts(t)
 	}
 
 	run(recipe(2))
+	for _, b := range books {
+		b.wantOnlyTheNeighboursPart(t)
+	}
+	run(recipe(3))
 	for _, b := range books {
 		b.serve(t, dir, true)
 		got, want := b.total(t), books[0].total(t)
@@ -173,11 +180,62 @@ func (b *book) serve(t *testing.T, dir string, restored bool) {
 	t.Cleanup(b.stop)
 }
 
-func (b *book) serveAs(ctx context.Context, dir string, generation uint64) (err error) {
-	var store interface {
-		keelwright.Store
-		Close() error
+func (b *book) serveAs(ctx context.Context, dir string, generation uint64) error {
+	store, err := b.open(ctx)
+	if err != nil {
+		return err
 	}
+	return errors.Join(keelwright.Serve(ctx, dir+"/prod/services/"+b.name+".toml", store, keelwright.WithStoreGeneration(generation)), store.Close())
+}
+
+// leaveParts holds a handler's part and a step's, as a service that is killed would. In MariaDB and MySQL, whose list of those is the
+// whole server's, it also holds one in another database.
+func (b *book) leaveParts(t *testing.T) {
+	ctx := t.Context()
+	request := func(n byte) keelwright.Request {
+		return keelwright.Request{Part: keelwright.Part{Tx: keelwright.ID{7: 1, 11: 1, 20: n}, Service: b.name}, Payload: []byte("0")}
+	}
+	store, err := b.open(ctx)
+	check(t, err)
+	defer store.Close()
+	eventually(t, "a handler's part is held", func() bool { return store.Prepare(ctx, request(1)) == nil })
+	eventually(t, "a step's part is held", func() bool {
+		work, err := store.Begin(ctx, b.name, keelwright.WorkInfo{})
+		return err == nil && errors.Join(work.Call(ctx, request(2)), work.Prepare(ctx, request(2))) == nil
+	})
+	if b.kind != localdb.Postgres {
+		check(t, b.server.Create("neighbour"))
+		neighbour, err := mysql.Open(ctx, b.server.DSN("neighbour"), func(context.Context, mysql.Tx, keelwright.Request) error { return nil })
+		check(t, err)
+		eventually(t, "the neighbour's part is held", func() bool { return neighbour.Prepare(ctx, request(3)) == nil })
+		check(t, errors.Join(store.Close(), neighbour.Close()))
+		eventually(t, "the server has seen the stores go", func() bool {
+			return errors.Is(b.db.QueryRow(`SELECT id FROM information_schema.processlist WHERE db IS NOT NULL AND id <> CONNECTION_ID()`).Scan(new(int)), sql.ErrNoRows)
+		})
+	}
+}
+
+func (b *book) wantOnlyTheNeighboursPart(t *testing.T) {
+	query, want, held := `XA RECOVER`, 1, 0
+	if b.kind == localdb.Postgres {
+		query, want = `TABLE pg_prepared_xacts`, 0
+	}
+	rows, err := b.db.Query(query)
+	check(t, err)
+	for rows.Next() {
+		held++
+	}
+	if check(t, rows.Err()); held != want {
+		t.Fatalf("the server of %s holds %d parts, and not %d", b.name, held, want)
+	}
+}
+
+type closableStore interface {
+	keelwright.WorkStore
+	Close() error
+}
+
+func (b *book) open(ctx context.Context) (store closableStore, err error) {
 	insert := func(req keelwright.Request) string {
 		return fmt.Sprintf(`INSERT INTO bookings VALUES (%s)`, req.Payload)
 	}
@@ -191,10 +249,7 @@ func (b *book) serveAs(ctx context.Context, dir string, generation uint64) (err 
 			return err
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(keelwright.Serve(ctx, dir+"/prod/services/"+b.name+".toml", store, keelwright.WithStoreGeneration(generation)), store.Close())
+	return store, err
 }
 
 type total struct{ bookings, sum, squares int64 }
