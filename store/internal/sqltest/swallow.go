@@ -93,7 +93,13 @@ func (d *Dialect) NoLockTimeoutIsSwallowed(t *testing.T, open OpenDB, openStore 
 			Check(t, err)
 			_, err = holder.Exec(`UPDATE counts SET n = n + 100`)
 			Check(t, err)
-			done := Go(func() error { return run(Request(parts, statement)) })
+			done := Go(func() error {
+				err := run(Request(parts, statement))
+				if errors.Is(err, keelwright.ErrConflict) && strings.Contains(err.Error(), "must begin again") { // as a client would; the statement has not run
+					return run(Request(parts, statement))
+				}
+				return err
+			})
 			Eventually(t, "the statement has waited for 80 ms, or has ended", func() bool {
 				return len(done) > 0 || outside.Number(d.Among(
 					`SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '80 ms'`,
