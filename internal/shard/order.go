@@ -35,6 +35,12 @@ const Emptied = 1
 // onceEmptied is a bit in the generation of such a slot, which it keeps through every later move.
 const onceEmptied = 1 << 32
 
+// firstMoved is the generation that a slot's first move gives it. Below that, it was moved by a release that set no such bit.
+const firstMoved = 1 << 16
+
+// MayHideALoss reports whether a slot of some generation may have been emptied without a record of that.
+func MayHideALoss(generation uint64) bool { return generation%onceEmptied < firstMoved }
+
 // An Order is one step of a transaction that changes some slots' records.
 type Order struct {
 	Head
@@ -50,7 +56,7 @@ type Head struct {
 	Owner          uint16 // for the same
 	Tenure         uint64 // for Settle: the store's, as read before the other shards were asked
 	Offset         uint32 // for Export
-	More           bool   // for Import: further pieces follow. For Keep: the shard has been told of this loss before
+	More           bool   // for Import: further pieces follow. For Keep: the shard has been told before. For Settle: [MayHideALoss]
 	Discard        bool   // for Drop: the operator's word that rows may go which have no known copy
 }
 
@@ -114,7 +120,9 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 		}
 	case Settle:
 		ok, next = o.Tenure == s.Tenure && (o.Generation > r.Generation || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
-		if next.Phase == Leftover {
+		if next.Phase == Leftover && o.More {
+			next.Position = s.stale(r, onceEmptied)
+		} else if next.Phase == Leftover {
 			next.Position = s.stale(r, o.Generation)
 		} else if o.Generation > r.Generation || r.Move == Emptied {
 			next.Move, next.Generation = Emptied, o.Generation|onceEmptied

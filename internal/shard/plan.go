@@ -177,8 +177,14 @@ func (s Survey) Balance(batch int) (m Move, left int) {
 		m.Last--
 	}
 	for m.First = m.Last + 1; m.Len() < batch && entries[m.First-1].Phase == Open; {
+		if MayHideALoss(entries[m.First-1].Generation) != MayHideALoss(entries[m.Last].Generation) {
+			break
+		}
 		m.First--
 		m.Generation = max(m.Generation, entries[m.First].Generation+1)
+	}
+	if m.Generation == 2 {
+		m.Generation = firstMoved
 	}
 	return m, left
 }

@@ -109,6 +109,24 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // Spread moves slots until each of at least so many shards has an equal share.
 func (m *Mover) Spread(ctx context.Context, shards int) error {
+	var refusal error
+	err := m.spread(ctx, shards, func(move shard.Move) (closed, copying time.Duration, err error) {
+		if closed, copying, err = m.move(ctx, move); errors.As(err, new(final)) {
+			refusal = err
+		}
+		return closed, copying, err
+	})
+	if refusal != nil { // a second round clears its copy away, which would keep the service from being paused
+		ctx, cancel := context.WithTimeout(ctx, 2*transactionLimit)
+		defer cancel()
+		if left := m.spread(ctx, shards, func(shard.Move) (_, _ time.Duration, _ error) { return 0, 0, refusal }); left != nil && left != refusal {
+			m.Report("the unfinished copy is left until the next move or repair: %v", left)
+		}
+	}
+	return err
+}
+
+func (m *Mover) spread(ctx context.Context, shards int, carry func(shard.Move) (closed, copying time.Duration, _ error)) error {
 	batch := 1
 	return m.persist(ctx, shards, func(s shard.Survey) (bool, error) {
 		if task, has := s.Emptied(); has {
@@ -134,7 +152,7 @@ func (m *Mover) Spread(ctx context.Context, shards int) error {
 			m.Report("%s has %d shards, with an equal share each", m.Service, len(s))
 			return true, nil
 		}
-		closed, copying, err := m.move(ctx, move)
+		closed, copying, err := carry(move)
 		if err != nil {
 			batch = max(batch/2, 1) // its pages may have been too much for the store
 			return false, err
@@ -180,7 +198,7 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 				return true, nil
 			}
 		}
-		task.Tenure = tenures[task.Shard].Tenure
+		task.Tenure, task.More = tenures[task.Shard].Tenure, task.Op == shard.Settle && shard.MayHideALoss(task.Generation)
 		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return e.Generation < task.Generation }) {
 			return false, m.empty(ctx, task)
 		}

@@ -81,3 +81,37 @@ func TestAClientFromBeforeShardsIsNotToldThatALostPartWasApplied(t *testing.T) {
 		story(t, true)
 	})
 }
+
+// A shard of 9d016a19 gives no digest at the switch.
+func TestAMoveThatIsRefusedLeavesNoCopyToHoldUpAPause(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	deposit, m := customerAt(shard.Slots)+"/only", b.mover()
+	b.deposit(b.dial("desk"), deposit)
+	m.Step = func(ctx context.Context, name string, order []byte) ([]byte, error) {
+		if must(shard.DecodeOrder(order)).Op == shard.Take {
+			return nil, nil
+		}
+		return keelwright.Step(ctx, name, order)
+	}
+	b.wantError(m.Spread(b.ctx(), 2), shard.ErrNoDigest.Error())
+	if task, untidy := b.survey().Tidy(); untidy {
+		t.Errorf("it has left %+v to be done", task)
+	}
+	b.audit(deposit)
+}
+
+// A slot's first move by 9d016a19 gave it generation 2, and a repair by that release could empty it and leave no record.
+func TestARepairKeepsTheFirstShardsBackupOfASlotThatAnEarlierReleaseMoved(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	deposit, old := customerIn(true)+"/only", b.mover()
+	b.deposit(b.dial("desk"), deposit)
+	early := b.exchange(0, b.branches[0].(embeddedBranch).dir, 0)
+	old.Step = func(ctx context.Context, name string, data []byte) ([]byte, error) {
+		order := must(shard.DecodeOrder(data))
+		order.Generation = 2
+		return keelwright.Step(ctx, name, order.Encode())
+	}
+	check(old.Spread(b.ctx(), 2))
+	b.exchange(0, early, 2)
+	b.wantError(b.mover().Repair(b.ctx(), 2), deposit)
+}
