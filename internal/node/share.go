@@ -48,7 +48,8 @@ const (
 
 // An account is what one credential is using of a node.
 type account struct {
-	link transport.Account
+	link  transport.Account
+	peers map[transport.Peer]bool // its sessions with this node
 
 	work        int  // done and not yet paid for; a large envelope can take several turns' allowance
 	busy        bool // it is in sharing.busy
@@ -83,8 +84,8 @@ type party struct {
 }
 
 // open returns the account for a credential's new session, or why it may not have another now.
-// The node and its siblings have so many sessions in all, with the new one.
-func (sh *sharing) open(now time.Duration, credential string, role pki.Role, all int) (*account, error) {
+// The node and its siblings have so many sessions in all, with the new one. evict ends another's to make room.
+func (sh *sharing) open(now time.Duration, credential string, role pki.Role, all int, evict func(transport.Peer, error)) (*account, error) {
 	ps, most := sh.parties, maxClientSessions
 	if role == pki.RoleService {
 		most = maxServiceSessions
@@ -105,13 +106,35 @@ func (sh *sharing) open(now time.Duration, credential string, role pki.Role, all
 		return nil, fmt.Errorf("%d processes are connected with this credential, which is the most that it may have; stop some, or issue another credential", most)
 	case p.openedTo-now >= reopenPeriod:
 		return nil, fmt.Errorf("this credential has opened more than %d sessions in %v; look for processes that keep restarting", most, reopenPeriod)
-	case all > ps.places-keptForAcceptors || all > ps.places-keptForFew && p.Sessions() >= fewSessions:
-		return nil, fmt.Errorf("more than %d processes are connected to the cluster; stop some, or have them share an agent", ps.places-keptForFew)
+	case all > ps.places-keptForFew && p.Sessions() >= fewSessions, all > ps.places-keptForAcceptors && !sh.makeRoom(p, evict):
+		return nil, ps.errFull()
 	}
 	if p.openedTo = max(p.openedTo, now) + reopenPeriod/time.Duration(most); p.accounts[sh] == nil {
-		p.accounts[sh] = &account{link: transport.Account{Party: &p.Party}}
+		p.accounts[sh] = &account{link: transport.Account{Party: &p.Party}, peers: map[transport.Peer]bool{}}
 	}
 	return p.accounts[sh], nil
+}
+
+func (ps *parties) errFull() error {
+	return fmt.Errorf("more than %d processes are connected to the cluster; stop some, or have them share an agent", ps.places-keptForFew)
+}
+
+// makeRoom ends a session of the credential that has the most, if that is at least twice what a newcomer will have.
+// So a listener keeps a credential out only if nearly every place is another's only one.
+func (sh *sharing) makeRoom(newcomer *party, evict func(transport.Peer, error)) bool {
+	var peers map[transport.Peer]bool
+	most := 2*newcomer.Sessions() + 1
+	for _, p := range sh.parties.byName {
+		if a := p.accounts[sh]; a != nil && len(a.peers) > 0 && p.Sessions() > most {
+			peers, most = a.peers, p.Sessions()
+		}
+	}
+	for peer := range peers {
+		delete(peers, peer)
+		evict(peer, sh.parties.errFull())
+		return true
+	}
+	return false
 }
 
 // share handles an envelope now if its sender's allowance has room, and otherwise queues it.

@@ -333,13 +333,13 @@ func TestSiblingsShareACredentialsLimitOnSessions(t *testing.T) {
 		first := New(cfg)
 		nodes, opened := []*Node{first, first.Sibling(cfg)}, map[*account]int{}
 		for i := range 2 * most {
-			a, _ := nodes[i%2].open(0, "greedy", role, 1)
+			a, _ := nodes[i%2].open(0, "greedy", role, 1, nil)
 			opened[a]++
 		}
 		if refused := opened[nil]; refused != most || len(opened) != 1+len(nodes) {
 			t.Errorf("%d sessions were refused, want %d, and the rest have %d accounts, want one in each node", refused, most, len(opened)-1)
 		}
-		if _, err := nodes[1].open(0, "other", role, 1); err != nil {
+		if _, err := nodes[1].open(0, "other", role, 1, nil); err != nil {
 			t.Error("another credential was refused")
 		}
 	}
@@ -350,7 +350,7 @@ func TestTheBoundsLeaveRoomForAReleaseThatDoublesALargeFleet(t *testing.T) {
 	open := func(credential string, role pki.Role, sessions int) {
 		for range sessions {
 			all++
-			if _, err := n.open(0, credential, role, all); err != nil {
+			if _, err := n.open(0, credential, role, all, nil); err != nil {
 				t.Fatalf("session %d: %v", all, err)
 			}
 		}
@@ -361,4 +361,23 @@ func TestTheBoundsLeaveRoomForAReleaseThatDoublesALargeFleet(t *testing.T) {
 	if open("web", pki.RoleClient, 2*4000); all > n.parties.places-keptForFew {
 		t.Errorf("with %d sessions, a credential may have only %d", all, fewSessions)
 	}
+}
+
+// The listener is small, so a hundred credentials fill it, where a real one takes several hundred.
+func TestManyCredentialsTogetherLeaveRoomForAnothersSession(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, sessionsEach int) {
+		h := newHall()
+		h.parties.places = 1536
+		for n := range 100 {
+			h.call(fmt.Sprint("flooder-", n), sessionsEach)
+			h.run(50 * time.Millisecond)
+		}
+		other := h.call("o", 1)
+		if h.run(5 * time.Second); len(other.peers) != 1 {
+			t.Errorf("the others have %d sessions, and a credential with none is kept out", len(h.present))
+		}
+	}
+	t.Run("control, each has one session", func(t *testing.T) { play(t, 1) })
+	t.Run("each has sixteen", func(t *testing.T) { play(t, 16) })
 }
