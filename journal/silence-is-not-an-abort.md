@@ -70,12 +70,15 @@ The four files had 921 lines, and the three that are left have 641, beside 347 i
 ## The limit: an outcome that no disk has
 
 Let every service hold its part, and let no acceptor have a record. There are three ways to get there: the votes were still on their way, a commit was told to the client and lost, or an abort was. Every disk and every process in reach is the same in all three.
-In the first no disk is bad, so P4 demands a decision. That decision contradicts the client in one of the other two. So no design keeps an outcome that only a client had.
+In the first no disk is bad, so P4 demands a decision. That decision contradicts the client in one of the other two. So this design cannot keep an outcome that only a client had.
+
+Another could, as a second reading found. If an abort were told only once a service had it in its register, the third way would show, and the other two could both commit. `verify/model/disputes/blackout.go` confirms that these two rules suffice together, with honest and whole stores, and that neither does alone.
+They are not built. The first makes every lookup of an unused id wait for a service. The second must either keep an epoch open until every service is back, which [was tried](bugs/core-8-more-than-f-old-disks.md), or overrule a closed list, as only an operator now can.
 
 The same goes for a service that had heard of the outcome only in the memory of a replica which is now out of reach, since that cannot be told from one that has died. If it comes back and applies its part, the transaction is split.
 So it is if the process that knows of an abort is stalled, or has yet to reconnect, when another replica reports the part.
 
-`TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing` shows the limit. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
+`TestACommitThatOnlyItsClientKnowsOutlastsEveryDisksLastWrites` shows the loss, and is expected to fail. `TestRandomSchedules/many_old_disks` used to excuse every run with two outcomes, and now fails if any store still shows the first one.
 
 **Not covered.** The rule is about the lack of a record. With more than F old disks the acceptors could also come back with a record that a later ballot had outbid, and believe it. That takes two ballots with opposite values, and every disk
 going back to between them. No seed has shown it. An abort that only a minority reports could be presumed too, but a commit could not without a new format for lists. P1 and P2 are promised for F bad disks, and this is beyond that: the later value was told only once a majority had it on disk, and while one of those remembers it, every quorum meets that member or a service's register. Nor is it an abort for want of a record.

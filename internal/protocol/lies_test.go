@@ -59,6 +59,28 @@ func TestAServiceThatInventsABallotCannotChangeAToldOutcome(t *testing.T) {
 	})
 }
 
+// A and B save the commit. A dies, B's disk goes back, and vessel says that it has vetoed.
+func TestALieBesideAnOldDiskCannotChangeAToldOutcome(t *testing.T) {
+	withOpenBug(t, "core-2", "B's disk is whole", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.backUp()
+		r.isolate("C")
+		r.delay("port vessel", "Decision")
+		part := protocol.Part{ID: r.submit("A"), Service: "vessel"}
+		r.require("client is told t1 committed")
+		r.down("A", "B")
+		if r.lose(); !isControl {
+			r.process("B").log = r.process("B").backup
+		}
+		lie := &r.process("vessel").store.memory
+		lie.held, lie.vetoed = nil, append(lie.vetoed, part)
+		r.heal()
+		r.up("B")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
 // abortAfterAStrayCommit has A alone accept an abort of t1, and then C alone its commit, in a higher ballot. A then
 // proposes the abort again, with the help of B and the services. vessel is not told the outcome.
 func (r *rig) abortAfterAStrayCommit(meanwhile func()) {

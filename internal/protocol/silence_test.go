@@ -184,28 +184,35 @@ func TestSilenceOfADroppedListIsNoAbort(t *testing.T) {
 	}
 }
 
-// The limit. Every service holds its part and no acceptor has a record, whether the client was told of a commit, of an
-// abort or of nothing. So only an outcome that some service has heard of outlasts every disk, and otherwise the services just agree.
-func TestAnOutcomeThatNoDiskHasIsLostButSplitsNothing(t *testing.T) {
-	withControl(t, "port has heard of the commit", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{})
-		r.backUp()
-		if r.delay("vessel", "Decision"); !isControl {
-			r.delay("port", "Decision")
-		}
-		r.submit("A")
-		r.require("client is told t1 committed")
-		r.process("port").store.disk = r.process("port").store.memory.clone()
-		r.down("port", "vessel")
-		r.loseEveryLastWrite()
-		r.run(10 * time.Second)
-		r.up("port", "vessel")
-		if r.run(5 * time.Second); isControl {
-			r.requireOneOutcome()
-		} else {
-			r.require("port discards t1", "vessel discards t1")
-		}
-	})
+func TestACommitThatOnlyItsClientKnowsOutlastsEveryDisksLastWrites(t *testing.T) {
+	withOpenBug(t, "core-8", "port has heard of the commit", func(t *testing.T, isControl bool) { loseAToldCommit(t, isControl).requireOneOutcome() })
+}
+
+func TestAnOutcomeThatNoDiskHasSplitsNothing(t *testing.T) {
+	t.Parallel()
+	if r := loseAToldCommit(t, false); r.saw("port applies t1") {
+		r.require("vessel applies t1")
+	} else {
+		r.require("port discards t1", "vessel discards t1")
+	}
+}
+
+// loseAToldCommit has every acceptor lose t1's commit, while both services are down.
+func loseAToldCommit(t *testing.T, portHasHeard bool) *rig {
+	r := startRig(t, rigSetup{})
+	r.backUp()
+	if r.delay("vessel", "Decision"); !portHasHeard {
+		r.delay("port", "Decision")
+	}
+	r.submit("A")
+	r.require("client is told t1 committed")
+	r.process("port").store.disk = r.process("port").store.memory.clone()
+	r.down("port", "vessel")
+	r.loseEveryLastWrite()
+	r.run(10 * time.Second)
+	r.up("port", "vessel")
+	r.run(5 * time.Second)
+	return r
 }
 
 // Every disk loses the opening of t1's series, and all that followed. port has forgotten t1, so the services cannot

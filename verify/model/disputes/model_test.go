@@ -106,3 +106,12 @@ func TestOnlyAFenceInEveryStoreWouldOutlastAReplacedMachineAndASnapshot(t *testi
 		t.Logf("%+v, %d states: %s", m, r.States, strings.Join(r.Trace, "; "))
 	}
 }
+
+// See core-8.
+func TestAToldOutcomeWouldOutlastEveryDiskOnlyWithBothRules(t *testing.T) {
+	for m, want := range map[Blackout]string{{}: BothTold, {RecordsAborts: true}: BothTold, {CommitsIfHeld: true}: BothTold, {true, true}: ""} {
+		if r := m.Explore(); r.Violation != want {
+			t.Errorf("%+v: want %q, and got %+v", m, want, r)
+		}
+	}
+}
