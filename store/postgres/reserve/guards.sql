@@ -304,13 +304,14 @@ END;
 {{/*
 This follows a declaration of keelwright_why. In a batch, the application's code must not catch the error and go on without its write. So it is one that OTHERS
 leaves out. In case a handler names it, the step also looks for a prepared statement, which no rollback removes. The steps of earlier releases do not.
+It has no dynamic SQL, for which joined work of 28b0bb78 would be refused.
 */}}
 {{- define "refuse"}};
 	BEGIN
 		IF coalesce(current_setting('keelwright.batch_of', true), '') = '' THEN
 			RAISE lock_not_available USING MESSAGE = keelwright_why;
 		ELSIF current_setting('keelwright.locked', true) <> '' AND NOT {{template "a guard has refused"}} THEN
-			EXECUTE format('PREPARE keelwright_refusal AS SELECT %L', keelwright_why);
+			PREPARE keelwright_refusal AS SELECT;
 		END IF;
 		RAISE assert_failure USING MESSAGE = keelwright_why;
 	END
