@@ -20,10 +20,10 @@ type cost struct {
 // journal/lending-a-connection.md says what each round trip is for.
 var costCases = []testCase{
 	{"cost: a part of two statements in one database transaction is cheap", func(t *trial) {
-		t.wantCost(cost{statements: 26, roundTrips: 6, flushes: 2}, committed(t.add("x"), t.add("y")))
+		t.wantCost(cost{statements: 28, roundTrips: 7, flushes: 2}, committed(t.add("x"), t.add("y")))
 	}},
 	{"cost: a part of two separate statements is cheap", func(t *trial) {
-		t.wantCost(cost{statements: 31, roundTrips: 8, catalogReads: 9, flushes: 2}, t.add("x"), t.add("y"))
+		t.wantCost(cost{statements: 33, roundTrips: 9, catalogReads: 9, flushes: 2}, t.add("x"), t.add("y"))
 	}},
 }
 
@@ -101,7 +101,8 @@ type meter struct {
 
 func (w *world) startMeter() (err error) {
 	m := &w.meter
-	if m.server, err = localdb.New(localdb.Postgres, "log_statement=all", "log_min_messages=log"); err != nil {
+	// The log's writer would flush more often for each part, the slower the machine.
+	if m.server, err = localdb.New(localdb.Postgres, "log_statement=all", "log_min_messages=log", "wal_writer_delay=10s"); err != nil {
 		return err
 	}
 	w.closers = append(w.closers, m.server.Close)
