@@ -1,6 +1,8 @@
 package ticket
 
 import (
+	"context"
+	"crypto/sha256"
 	"hash/maphash"
 	"maps"
 	"time"
@@ -38,3 +40,15 @@ func (c *Checker) NoteUsed(call Call, now time.Time) {
 	}
 	c.used[call.issued][hash] = struct{}{}
 }
+
+// A Ledger is a store that remembers used tickets for all of its service's replicas, and across their restarts.
+type Ledger interface {
+	// UseTicket records a key for at least [Memory], outside any work, and reports whether it is new.
+	UseTicket(ctx context.Context, key [32]byte) (isNew bool, err error)
+}
+
+// Memory is the longest time between two uses of a ticket that could both pass the check.
+const Memory = 2*MaxSkew + time.Second
+
+// Key names a call in a [Ledger].
+func (c Call) Key() [32]byte { return sha256.Sum256(c.covered) }

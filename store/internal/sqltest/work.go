@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 // Work tests what replicas that share a database add to [keelwright.WorkStore].
 func (d *Dialect) Work(t *testing.T) {
 	for name, test := range map[string]func(context.Context, *testing.T, *Database, keelwright.WorkStore, keelwright.WorkStore){
 		"work is at one replica":           workIsAtOneReplica,
+		"a ticket is used once":            aTicketIsUsedOnce,
 		"another replica finishes it":      anotherReplicaFinishesWork,
 		"claims expire, and none is early": claimsExpire,
 		"one client cannot fill the pool":  oneClientCannotFillThePool,
@@ -32,6 +34,17 @@ func beginWork(t *testing.T, store keelwright.WorkStore, name byte, client strin
 	work, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{Name: [16]byte{name}, Client: client})
 	Check(t, err)
 	return work
+}
+
+func aTicketIsUsedOnce(ctx context.Context, t *testing.T, _ *Database, one, other keelwright.WorkStore) {
+	isNew := func(replica keelwright.WorkStore, key byte) bool {
+		isNew, err := replica.(workSubject).workMethods.(ticket.Ledger).UseTicket(ctx, [32]byte{key, 0xff})
+		Check(t, err)
+		return isNew
+	}
+	if got := [...]bool{isNew(one, 1), isNew(other, 1), isNew(one, 1), isNew(other, 2)}; got != [...]bool{true, false, false, true} {
+		t.Errorf("three uses of a ticket, and one of another, were new: %v", got)
+	}
 }
 
 func workIsAtOneReplica(ctx context.Context, t *testing.T, _ *Database, one, other keelwright.WorkStore) {

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/propagation"
 	"github.com/keelwright/keelwright/internal/ticket"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
+	"github.com/keelwright/keelwright/store/postgres"
 )
 
 // A headerLog is a proxy that logs the headers of each request before it passes that on.
@@ -56,23 +58,47 @@ func TestATicketIsGoodForNoOtherBody(t *testing.T) {
 func TestAUsedTicketRunsNoHandlerAgain(t *testing.T) {
 	for replica, name := range []string{"control, at the same replica", "at another replica"} {
 		t.Run(name, func(t *testing.T) {
-			if replica > 0 {
-				knownbug.Fails(t, "limit-15")
-			}
 			w := newWorld(t, httpProtocol)
 			var runs atomic.Int64
 			yard := w.start("yard", 2, func(ctx context.Context, db *sql.DB, order string) error {
 				runs.Add(1)
 				return record(ctx, db, order)
 			})
-			var logged http.Header
-			check(w.run(func(ctx context.Context) error {
-				return headerLog(func(h http.Header) { logged = h }).order(ctx, "http://"+yard.addresses[0]+"/orders", "mine")
-			}))
-			before := runs.Load()
-			if err := replay(logged, "http://"+yard.addresses[replica]+"/orders", "mine"); runs.Load() > before {
-				t.Errorf("the handler ran again, and the outsider was told %v", err)
-			}
+			w.wantNoReplay(yard.addresses[0], yard.addresses[replica], &runs)
 		})
+	}
+}
+
+func TestAUsedTicketRunsNoHandlerAgainWhateverTheStore(t *testing.T) {
+	knownbug.Fails(t, "limit-15")
+	w := newWorld(t, httpProtocol)
+	var runs atomic.Int64
+	var addresses [2]string
+	dsn, profile := w.newSchema(), w.cluster.ServiceProfile("yard")
+	for i := range addresses {
+		store := must(postgres.Open(t.Context(), dsn, postgres.NoHandler))
+		defer store.Close()
+		replica := must(keelwright.Start(t.Context(), profile, struct{ keelwright.WorkStore }{store})) // which keeps no tickets
+		defer replica.Close()
+		addresses[i] = w.listen(t, replica, func(ctx context.Context, _ string) error {
+			runs.Add(1)
+			keelwright.MayDoNothing(ctx)
+			return nil
+		}, func(string) {})
+	}
+	w.cluster.Await("yard")
+	check(w.run(func(ctx context.Context) error { return w.dial(t, "yard", addresses[1])(ctx, "is it ready?") }))
+	w.wantNoReplay(addresses[0], addresses[1], &runs)
+}
+
+// wantNoReplay commits a call at one address, and sends its headers to another.
+func (w *world) wantNoReplay(first, second string, runs *atomic.Int64) {
+	var logged http.Header
+	check(w.run(func(ctx context.Context) error {
+		return headerLog(func(h http.Header) { logged = h }).order(ctx, "http://"+first+"/orders", "mine")
+	}))
+	before := runs.Load()
+	if err := replay(logged, "http://"+second+"/orders", "mine"); runs.Load() > before {
+		w.Errorf("the handler ran again, and the outsider was told %v", err)
 	}
 }

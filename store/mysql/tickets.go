@@ -1,0 +1,24 @@
+package mysql
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// ticketConnections are apart from those for outcomes, since each insert waits for a flush.
+const ticketConnections = 8
+
+// UseTicket is for [keelwright.Service.Admit]. The record is a claim, and expires like one.
+func (s *Store) UseTicket(ctx context.Context, key [32]byte) (isNew bool, err error) {
+	ctx, release := sqlstore.Linger(ctx)
+	defer release()
+	result, err := s.tickets.ExecContext(ctx, fmt.Sprintf(`INSERT IGNORE INTO keelwright_claim (k, value, stamp) VALUES (X'%x', X'', %d)`, key, sqlwork.TicketStamp))
+	if err != nil {
+		return false, err
+	}
+	added, err := result.RowsAffected()
+	return added == 1, err
+}
