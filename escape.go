@@ -24,6 +24,8 @@ var ErrEscaped = errors.New("a call may have been run outside its transaction")
 type EscapedError struct {
 	Service string // that was called
 	Reason  string // why the try failed
+
+	success bool // the server's answer
 }
 
 func (e *EscapedError) Error() string {
@@ -38,7 +40,7 @@ func (*EscapedError) Is(target error) bool { return target == ErrEscaped }
 func failedTry(err error, tally steps.Tally) error {
 	switch stray := tally.Stray; {
 	case stray.Answered:
-		return &EscapedError{stray.Service, tally.Failure.Reason}
+		return &EscapedError{stray.Service, tally.Failure.Reason, stray.Success}
 	case stray.Service != "":
 		aborted, ok := abortedBy(err, tally.Failure).(*AbortedError)
 		if !ok { // ErrInvalid would say that nothing happened
@@ -78,10 +80,11 @@ func (e *escapes) take(p *plan) error {
 	return err
 }
 
-// firstTryAfterEscape returns the error by itself only if the key is free. It returns an earlier commit only to a caller that has been told.
+// firstTryAfterEscape returns the error by itself only if the key is free.
+// If the call succeeded, and so has done the work twice, it returns an earlier commit only to a caller that has been told.
 func (c *Client) firstTryAfterEscape(ctx context.Context, p *plan, escaped *EscapedError, told bool) (commit, error) {
 	done, err := c.firstTry(ctx, p, escaped)
-	if err == nil && told {
+	if err == nil && (told || !escaped.success) {
 		return done, nil
 	} else if err != nil && !errors.Is(err, ErrUnknown) {
 		return commit{}, escaped

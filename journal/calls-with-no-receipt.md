@@ -25,7 +25,7 @@ So the error says what is known, and `Run` never repeats such a try.
 | Which error, if a server answered? | A new one. Programs try again after both `ErrAborted` and `ErrUnknown`, and each try would write again. The libraries use their call error, since an older one takes a new kind for *unknown*. |
 | And if nothing answered? | An abort that names the service. Every crash of a service ends this way, and a new error would have stopped the retries of programs that have no plain replica. A proxy's 502, 503 or 504 counts as no answer. |
 | How does it pass through a handler? | At the start of the failure's reason. Services of 9d016a19 pass that on, and a new flag they would not. |
-| What if the key has committed? | Only `ErrUnknown` leaves that open, so the error matches it too. That made a loop on `ErrUnknown` write for ever, so the client remembers the key, and its repeat only asks about it. |
+| What if the key has committed? | If the call was turned away, the caller gets that commit. If it succeeded, the caller must be told. Only `ErrUnknown` does not say that the key is free, so the error matches it too. That made a loop on `ErrUnknown` write for ever, so the client remembers the key, and its repeat only asks about it. |
 | What of calls that are under way at a lock conflict? | An errgroup or a `TaskGroup` cancels them, which would have ended all retries of parallel calls. They are now heard out, within the lease, and an unread stream is drained. |
 
 ## What cannot be known

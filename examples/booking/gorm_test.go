@@ -125,7 +125,8 @@ func TestGORMReadsATimestampInTheSameZone(t *testing.T) {
 			if !plain.Equal(want) || !joined.Equal(want) {
 				t.Errorf("by itself GORM reads %v, and through Keelwright %v, or %v in a transaction", want, plain, joined)
 			}
-			if do(pool.QueryRowContext(outside, noon).Scan(&bare)); bare.UTC().Hour() != 12 {
+			do(given.Callback().Query().Register("a hook", func(*gorm.DB) { do(pool.QueryRowContext(outside, noon).Scan(&bare)) }))
+			if do(given.WithContext(outside).Raw(noon).Find(&plain).Error); bare.UTC().Hour() != 12 {
 				t.Errorf("without GORM the pool reads %v, and pgx's reads UTC", bare)
 			}
 		})

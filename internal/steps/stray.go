@@ -12,17 +12,19 @@ import (
 type Stray struct {
 	Service  string
 	Answered bool // by a server. Otherwise it more likely met a crash or a timeout
+	Success  bool // that answer's. Otherwise it may only have been turned away
 }
 
 // A stray call reaches the client as the start of a failure's reason, which services of every release pass on.
 const (
+	successMark    = "succeeded with no receipt: "
 	answeredMark   = "answered with no receipt: "
 	unansweredMark = "no answer: "
 )
 
-// NoteStray keeps the first stray call, or the first that was answered.
+// NoteStray keeps the first stray call, unless a later one is more likely to have been run.
 func (t *Tally) NoteStray(s Stray) {
-	if t.Stray == (Stray{}) || s.Answered && !t.Stray.Answered {
+	if t.Stray == (Stray{}) || s.Answered && !t.Stray.Answered || s.Success && !t.Stray.Success {
 		t.Stray = s
 	}
 }
@@ -37,7 +39,9 @@ func (s Stray) PassOn(r *Reply) {
 		return
 	}
 	mark := unansweredMark
-	if s.Answered {
+	if s.Success {
+		mark = successMark
+	} else if s.Answered {
 		mark = answeredMark
 	}
 	r.Failure = &protocol.Why{Cause: protocol.Failed, Service: s.Service, Reason: mark + r.Failure.Reason}
@@ -47,8 +51,9 @@ func strayOf(why *protocol.Why) Stray {
 	if why == nil || why.Cause != protocol.Failed {
 		return Stray{}
 	}
-	if answered := strings.HasPrefix(why.Reason, answeredMark); answered || strings.HasPrefix(why.Reason, unansweredMark) {
-		return Stray{why.Service, answered}
+	success := strings.HasPrefix(why.Reason, successMark)
+	if answered := success || strings.HasPrefix(why.Reason, answeredMark); answered || strings.HasPrefix(why.Reason, unansweredMark) {
+		return Stray{why.Service, answered, success}
 	}
 	return Stray{}
 }

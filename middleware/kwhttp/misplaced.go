@@ -12,17 +12,19 @@ import (
 func checkNotMiddleware() error {
 	var next string
 	for name := range callers.Functions() {
-		switch {
-		case strings.HasSuffix(name, "/kwhttp.Join") && next != "":
-			return fmt.Errorf("kwhttp.Join was called in middleware, which could hide that its handler has stopped halfway: "+
-				"call it in the handler itself, and not around %s", next)
-		case strings.HasSuffix(name, "/kwhttp.Join"):
-			return nil
-		case passesRequestOn(name):
+		if strings.HasSuffix(name, "/kwhttp.Join") { // a goroutine that was started since, as by http.TimeoutHandler, has none
+			break
+		} else if strings.HasSuffix(name, "/kwhttp.(*handler).ServeHTTP") || name == "net/http.serverHandler.ServeHTTP" {
+			return nil // it is another request's, which has been given the context
+		} else if passesRequestOn(name) {
 			next = name
 		}
 	}
-	return nil // it is another goroutine, which has been given the context
+	if next == "" {
+		return nil
+	}
+	return fmt.Errorf("kwhttp.Join was called in middleware, which could hide that its handler has stopped halfway: "+
+		"call it in the handler itself, and not around %s", next)
 }
 
 func passesRequestOn(function string) bool {

@@ -46,15 +46,23 @@ func (z zoned) ReadRows(rows driver.Rows) driver.Rows {
 			columns = append(columns, i)
 		}
 	}
-	if len(columns) == 0 {
+	if len(columns) == 0 || !isGORMsQuery() {
 		return rows
 	}
+	return zonedRows{typed, columns, z.zone}
+}
+
+// isGORMsQuery looks only at the caller of database/sql, since one of GORM's hooks may make queries of its own.
+func isGORMsQuery() bool {
+	inPool := false
 	for name := range callers.Functions() {
-		if strings.HasPrefix(name, "gorm.io/gorm/callbacks.") {
-			return zonedRows{typed, columns, z.zone}
+		if strings.HasPrefix(name, "database/sql.") {
+			inPool = true
+		} else if inPool {
+			return strings.HasPrefix(name, "gorm.io/")
 		}
 	}
-	return rows
+	return false
 }
 
 type zonedRows struct {

@@ -113,7 +113,9 @@ func (s *scope) called(r *pending) *Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o, reply := s.callOf(r.Request)
-	if o == nil {
+	if o == nil && s.gaveUp { // a report that it has been given up may overtake its first
+		return &Message{Error: scopeEnded(r.Request)}
+	} else if o == nil {
 		return &Message{Error: malformed("the scope has no call %d in progress", r.Call)}
 	}
 	if o.Again(reply) {
@@ -158,6 +160,7 @@ func (c *connection) called(r *Request) *Error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if o, reply := s.callOf(r); o != nil {
+			s.gaveUp = true
 			_ = s.endCall(o, reply, errGivenUp) // nobody is waiting for it
 		}
 	}

@@ -26,6 +26,7 @@ from starlette.routing import Mount, Route
 from support import BILLING, COUNT, INSERT, AsyncProcess, Case, async_process, execute, joining, notes
 
 import keelwright
+import keelwright.aio
 import keelwright.asgi
 import keelwright.httpx
 import keelwright.wsgi
@@ -174,6 +175,23 @@ class Boundary(Routes):
             with self.assertRaisesRegex(keelwright.CallError, "sent no receipt.*wrap its handler with @keelwright.joined"):
                 self.kw.run(get(client))
             self.assertEqual(client.get("/").status_code, 200)
+
+    def test_a_request_that_is_turned_away_before_its_handler_aborts(self) -> None:
+        self.check_aborts(get(self.serve_asgi(self.ours(Response(status_code=422)))), "nothing was applied.*422")
+
+    def test_a_call_that_is_cancelled_before_it_is_sent_is_not_taken_for_unanswered(self) -> None:
+        async def cancel(tx: keelwright.aio.Transaction) -> None:
+            transport = keelwright.httpx.AsyncTransport("billing", httpx.MockTransport(lambda _: httpx.Response(200)))
+            call = asyncio.create_task(transport.handle_async_request(httpx.Request("GET", "http://billing/", **joining(tx))))
+            asyncio.get_running_loop().call_soon(call.cancel)  # once it has asked the agent for a ticket
+            await asyncio.wait([call])
+            await transport.aclose()
+
+        async def main() -> None:
+            async with async_process() as app:
+                await app.kw.run(cancel)
+
+        self.assertRaisesRegex(keelwright.AbortedError, "nothing was applied", asyncio.run, main())
 
     def test_a_conflict_is_tried_again_though_it_has_cancelled_another_call(self) -> None:
         arrived, cancelled = threading.Event(), threading.Event()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/gin-gonic/gin"
 	"github.com/labstack/echo/v4"
@@ -70,6 +71,11 @@ func TestJoinInMiddlewareDoesNotCommitHalfAHandler(t *testing.T) {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				joinAndRecover(r, func(r *http.Request) { half.ServeHTTP(w, r) })
 			})
+		},
+		"TimeoutHandler": func(half http.HandlerFunc) http.Handler {
+			return joined(http.TimeoutHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				recovers(func() { half(w, r) })
+			}), time.Minute, "").ServeHTTP)
 		},
 		"Gin": func(half http.HandlerFunc) http.Handler {
 			routes := gin.New()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -85,6 +87,11 @@ func TestAnEscapedCallDoesNotSayThatACommittedKeyIsFree(t *testing.T) {
 		t.Errorf("with a free key: %v", err)
 	}
 	first := must(order(billing.call, "used"))
+	gate := httptest.NewServer(http.NotFoundHandler())
+	defer gate.Close()
+	if again := must(order(w.dial(t, "billing", gate.Listener.Addr().String()), "used")); again.ID != first.ID {
+		t.Errorf("a repeat that was turned away got %+v, and the first try %+v", again, first)
+	}
 	_, err = order(older, "used")
 	w.wantError(err, keelwright.ErrEscaped, "billing")
 	w.wantError(err, keelwright.ErrUnknown, "may have committed")
@@ -130,16 +137,37 @@ func TestAConflictIsTriedAgainThoughAnotherCallWasUnderWay(t *testing.T) {
 func TestAConflictIsTriedAgainThoughAStreamWasLeftUnread(t *testing.T) {
 	w := newWorld(t, grpcProtocol("stream", true))
 	yard := w.start("yard", 1, record)
-	conn := must(grpc.NewClient(yard.addresses[0], kwgrpc.DialOptions("yard", grpc.WithTransportCredentials(insecure.NewCredentials()))...))
+	server, listener := grpc.NewServer(kwgrpc.ServerOptions(yard.replica, grpc.ChainStreamInterceptor(twice))...), listen()
+	grpc_health_v1.RegisterHealthServer(server, health{handle: func(ctx context.Context, order string) error { return record(ctx, yard.db, order) }})
+	go server.Serve(listener)
+	defer server.Stop()
+	conn := must(grpc.NewClient(listener.Addr().String(), kwgrpc.DialOptions("yard", grpc.WithTransportCredentials(insecure.NewCredentials()))...))
 	defer conn.Close()
 	tries := 0
 	check(w.run(func(ctx context.Context) error {
-		if tries++; tries > 1 {
+		switch tries++; tries {
+		case 1:
+			must(must(grpc_health_v1.NewHealthClient(conn).Watch(ctx, &grpc_health_v1.HealthCheckRequest{Service: "unread"})).Recv())
+		case 2:
+			stream := must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, grpc_health_v1.Health_Watch_FullMethodName, grpc.ForceCodec(bytesCodec{})))
+			check(errors.Join(stream.SendMsg(new([]byte)), stream.RecvMsg(new([]byte))))
+		default:
 			return yard.call(ctx, "tea")
 		}
-		must(must(grpc_health_v1.NewHealthClient(conn).Watch(ctx, &grpc_health_v1.HealthCheckRequest{Service: "unread"})).Recv())
 		loseAConflict(ctx)
 		return keelwright.ErrConflict
 	}))
 	w.want(yard, "desk:tea")
+}
+
+// bytesCodec is a gateway's, which takes only one type.
+type bytesCodec struct{}
+
+func (bytesCodec) Name() string                    { return "proto" }
+func (bytesCodec) Marshal(v any) ([]byte, error)   { return *v.(*[]byte), nil }
+func (bytesCodec) Unmarshal(b []byte, v any) error { *v.(*[]byte) = b; return nil }
+
+// twice sends a message ahead of those of a stream's handler.
+func twice(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+	return errors.Join(stream.SendMsg(new(grpc_health_v1.HealthCheckResponse)), next(server, stream))
 }

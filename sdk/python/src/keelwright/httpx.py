@@ -4,12 +4,13 @@ For a service with shards, the extension "keelwright_by" has the key.
 """
 
 import asyncio
+from collections.abc import Awaitable
 from contextlib import suppress
 from contextvars import Context
 
 import httpx
 
-from ._errors import EndedError, KeelwrightError, describe
+from ._errors import EndedError, KeelwrightError, UsageError, describe
 from ._ordinary import refuse_unless_ordinary
 from ._scope import Scope, scope_of
 from ._types import by
@@ -67,16 +68,25 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         if not (scope := _scope_of(request)):
             return await self._base.handle_async_request(request)
         call = _Call(scope, self._service, request)
-        call.begin(await scope.ask_async(call.request))
+        asking = asyncio.create_task(scope.ask_async(call.request))
+        try:
+            call.begin(await asyncio.shield(asking))
+        except asyncio.CancelledError:
+            self._give_up(scope, call.unsent(asking))
+            raise
         while True:
             sending = asyncio.create_task(self._send(call, request))
             try:
                 if not call.again(await scope.ask_async(await asyncio.shield(sending))):
                     return call.response
             except (asyncio.CancelledError, EndedError):  # a TaskGroup cancels the other calls when one fails
-                self._reporting.add(task := asyncio.create_task(_report_late(scope, sending), context=Context()))
-                task.add_done_callback(self._reporting.discard)
+                self._give_up(scope, sending)
                 raise
+
+    def _give_up(self, scope: Scope, called: Awaitable[Message]) -> None:
+        scope.fail(UsageError("a call was cancelled, as by a timeout, while it was still in progress"))
+        self._reporting.add(task := asyncio.create_task(_report_late(scope, called), context=Context()))
+        task.add_done_callback(self._reporting.discard)
 
     async def _send(self, call: "_Call", request: httpx.Request) -> Message:
         try:
@@ -93,9 +103,9 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         await self._base.aclose()
 
 
-async def _report_late(scope: Scope, sending: asyncio.Task[Message]) -> None:
+async def _report_late(scope: Scope, called: Awaitable[Message]) -> None:
     with suppress(KeelwrightError, TimeoutError):
-        await scope.link.ask_async(await asyncio.wait_for(sending, _LEASE) | _GIVEN_UP)
+        await scope.link.ask_async(await asyncio.wait_for(called, _LEASE) | _GIVEN_UP)
 
 
 class _Call:
@@ -114,6 +124,10 @@ class _Call:
         self._called = {"op": "called", "scope": self.request["scope"], "call": reply["call"]}
         self._headers = self._original.headers.copy()  # so that a redirect does not carry the ticket
         self._aim(reply)
+
+    async def unsent(self, asking: Awaitable[Message]) -> Message:
+        self.begin(await asking)
+        return self._called | {"refusal": "unjoined", "detail": "it was cancelled before it was sent"}
 
     def again(self, reply: Message) -> bool:
         self._aim(reply)

@@ -191,6 +191,14 @@ class Engines(Case):
         self.check_aborts(function, "inside the function")
         self.assertEqual(execute("SELECT * FROM tallies"), [("order", 1)])
 
+        def changing_again(tx: Transaction) -> None:
+            changed.n = 3
+            function(tx)
+
+        tries = itertools.count()
+        self.kw.run(changing_again, read_your_writes=True)
+        self.assertEqual(execute("SELECT * FROM tallies ORDER BY 1"), [("charge", 1), ("order", 3)])
+
     def test_a_session_that_is_left_open_aborts(self) -> None:
         def function(tx: Transaction) -> None:
             sessions.append(session := Session(self.db.engine(tx)))

@@ -208,6 +208,12 @@ class BoundaryTest {
   }
 
   @Test
+  void aRequestThatAFilterTurnsAwayAborts() {
+    filter = (in, out, chain) -> ((jakarta.servlet.http.HttpServletResponse) out).sendError(401);
+    abortsSaying("nothing was applied");
+  }
+
+  @Test
   void aFilterCannotPutTheHandlerOutside() {
     filter = (in, out, chain) -> Scope.outside(() -> assertThrows(ServletException.class, () -> chain.doFilter(in, out)));
     assertThrows(CallException.class, () -> desk.run(t -> send()));
