@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -85,6 +86,9 @@ func guardEffects(schema, searchPath string, effects []*effect) (all []*guard, _
 // NextStep separates the steps of the source.
 func (g *guard) NextStep() string { return "-- next step of " + g.Name }
 
+// MayWait marks a step without which the store still opens, and finishes what it holds. The batches notice what that leaves out.
+func (g *guard) MayWait() string { return "-- Migrate may do this later for " + g.Name }
+
 // HasReferrers reports whether the guard also covers the tables that refer to its own.
 func (g *guard) HasReferrers() bool { return g.IsPin && g.Effect.Kind == "claim" }
 
@@ -99,14 +103,17 @@ func (g *guard) ParentColumns(prefix string) string {
 
 // install makes the guard, unless it is in place. That waits for all who are writing to the application's table, and
 // makes later ones wait, so it gives up soon. Each step is one message, and so one transaction. It may ask to be run again.
-func (g *guard) install(ctx context.Context, conn *pgx.Conn) error {
+func (g *guard) install(ctx context.Context, conn *pgx.Conn, opening bool) error {
 	for step := range strings.SplitSeq(g.source, g.NextStep()) {
 		for again := true; again; {
 			results, err := conn.PgConn().Exec(ctx, fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED; %s; SET LOCAL lock_timeout = %d;
 				DO $do_%[3]s$ BEGIN %[4]s END $do_%[3]s$; SELECT WHERE current_setting('keelwright.again', true) = 'on'`,
 				excludeReplicas, batchLimit.Milliseconds(), g.Name, step)).ReadAll()
-			if err != nil {
-				return fmt.Errorf("guarding what is held of %s (call Migrate as its owner, while no long transaction writes to it, to its parents or to its children): %w", g.Effect.Label, err)
+			if err != nil && opening && strings.Contains(step, g.MayWait()) {
+				slog.WarnContext(ctx, "a guard is incomplete; call reserve.Migrate as the table's owner", "table", g.Effect.Label, "err", err)
+				break
+			} else if err != nil {
+				return fmt.Errorf("guarding what is held of %s (call Migrate as its owner, while no long transaction uses it, its parents or its children): %w", g.Effect.Label, err)
 			}
 			again = results[len(results)-1].CommandTag.RowsAffected() > 0
 		}

@@ -103,3 +103,33 @@ func TestAHeldInsertKeepsItsKeyAndItsParentInEveryReplicationRole(t *testing.T) 
 	h.ok(h.commit(1))
 	h.Do(asReplica + writes[2])
 }
+
+func TestAStoreOpensAndFinishesItsPartsThoughAGuardAwaitsMigrate(t *testing.T) {
+	t.Run("a new partition beside a reader", func(t *testing.T) {
+		h := emptyHarbor(t)
+		h.Do(partitionedQuays)
+		h.serve(claimQuay, quays)
+		h.ok(h.send(1, "1"))
+		h.Do(`CREATE TABLE nine PARTITION OF quays FOR VALUES IN (9)`)
+		reader, err := h.Begin()
+		h.ok(err)
+		defer reader.Rollback()
+		_, err = reader.Exec(`TABLE quays`)
+		h.ok(err)
+		h.serve(claimQuay, quays)
+		h.ok(h.abort(1), h.send(2, "9"))
+	})
+	t.Run("a child whose triggers were enabled again", func(t *testing.T) {
+		h := emptyHarbor(t)
+		h.Do(quayTable, feeTable)
+		owner := h.DSN
+		h.actAsClerk("TRIGGER ON fees", quays)
+		h.serve(claimQuay, quays)
+		h.ok(h.send(1, "1"))
+		h.Do(`ALTER TABLE fees ENABLE TRIGGER USER`)
+		h.serve(claimQuay, quays)
+		h.ok(h.commit(1))
+		h.want(h.send(2, "2"), errFailed, "call Migrate")
+		h.ok(reserve.Migrate(t.Context(), owner, quays), h.send(3, "2"))
+	})
+}

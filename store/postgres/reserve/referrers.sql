@@ -129,7 +129,7 @@ BEGIN
 	END LOOP;
 END;
 {{.NextStep}}{{template "guard against the replica role" (print .Name "_ref")}}
-{{.NextStep}}
+{{.NextStep}}{{.MayWait}}
 DECLARE
 	statements text := (SELECT string_agg(format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', referrer, tgname), '; ') FROM ({{template "open to the replica role" .Effect}}) AS lacking
 		JOIN pg_trigger ON tgrelid = referrer AND starts_with(tgname, '{{.Name}}_ref') AND tgenabled = 'O');
@@ -170,7 +170,7 @@ The trigger leaves out the store's own statements, whose rows a batch checks all
 			EXECUTE {{template "enable always"}};
 		END LOOP;
 		FOR one IN {{template "unguarded referrers" .}} {{template "is enabled"}}) LOOP
-			RAISE data_exception USING MESSAGE = one.referrer || ' refers to ' || {{literal .Label}} || ', and its guard is disabled, so nothing was reserved: '
+			RAISE data_exception USING MESSAGE = one.referrer || ' refers to ' || {{literal .Label}} || ', and its guard is disabled, at least in the replica role, so nothing was reserved: '
 				'enable its triggers, and then call Migrate as its owner';
 		END LOOP;
 	END IF;

@@ -85,7 +85,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	if handler == nil {
 		return nil, errors.New("reserve: a store needs a handler")
 	}
-	config, program, err := setUp(ctx, connString, opts)
+	config, program, err := setUp(ctx, connString, opts, true)
 	if err != nil {
 		return nil, fmt.Errorf("reserve: %w", err)
 	}
@@ -102,7 +102,7 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 // names begin with keelwright_. Call it as the schema's owner if the service's role may not create
 // them, and again whenever the declarations or the types of their columns change.
 func Migrate(ctx context.Context, connString string, opts ...Option) error {
-	if _, _, err := setUp(ctx, connString, opts); err != nil {
+	if _, _, err := setUp(ctx, connString, opts, false); err != nil {
 		return fmt.Errorf("reserve: %w", err)
 	}
 	return nil

@@ -21,7 +21,7 @@ BEGIN
 END ${{.Name}}$;
 CREATE DOMAIN {{.Schema}}.{{.Name}}_types AS int CHECK ({{.Schema}}.{{.Name}}_may_alter());
 END IF;
-{{.NextStep}}
+{{.NextStep}}{{.MayWait}}
 DECLARE
 	one record; -- only tables with rows get it, since a partition must have its parent's checks before it is attached
 BEGIN
