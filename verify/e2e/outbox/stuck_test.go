@@ -219,7 +219,7 @@ func TestARelayPublishesWhatItHasReadThoughItsLeaseHasRunOut(t *testing.T) {
 	for reading := false; !reading; time.Sleep(5 * time.Millisecond) {
 		check(t, db.QueryRow(`SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)`).Scan(&reading))
 	}
-	_, err = gate.Exec(`UPDATE keelwright_relay SET holder = 'another', expires = now() + interval '1 hour'`)
+	_, err = gate.Exec(`DELETE FROM keelwright_relay`) // so that it never has the lease again
 	check(t, errors.Join(err, gate.Commit()))
 	b.await(t, "slow", 1, 10*time.Second)
 }
