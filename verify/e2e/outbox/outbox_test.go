@@ -37,6 +37,7 @@ func TestOutbox(t *testing.T) {
 				"bulk":              aTransactionMayAddManyEvents,
 				"stuck":             stuckEventsHoldUpNoOtherKey,
 				"refused":           aRefusedEventIsTriedAboutOnceASecond,
+				"clock":             aLeaseEndsThoughTheClockHasGoneBack,
 				"bad_events":        badEventsAreRefused,
 				"frozen": func(t *testing.T, db *sql.DB, box *outbox.Outbox) {
 					aRelayThatFreezesAsItDeletesHoldsUpNoOther(t, db, box, server.DSN("frozen_test"))

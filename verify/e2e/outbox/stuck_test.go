@@ -68,6 +68,18 @@ func stuckEventsHoldUpNoOtherKey(t *testing.T, db *sql.DB, box *outbox.Outbox) {
 	}
 }
 
+func aLeaseEndsThoughTheClockHasGoneBack(t *testing.T, db *sql.DB, box *outbox.Outbox) {
+	tx, err := db.BeginTx(t.Context(), nil)
+	check(t, err)
+	_, err = tx.Exec(`UPDATE keelwright_relay SET holder = 'gone', expires = expires + INTERVAL '1' HOUR WHERE id = 0`)
+	check(t, errors.Join(err, tx.Commit()))
+	add(t, db, box, outbox.Event{Topic: "booked", Key: "later"})
+	var b broker
+	defer relay(box, b.publish)()
+	b.await(t, "later", 1, 30*time.Second)
+	awaitEmpty(t, db)
+}
+
 func aRefusedEventIsTriedAboutOnceASecond(t *testing.T, db *sql.DB, box *outbox.Outbox) {
 	add(t, db, box, outbox.Event{Topic: "refused"})
 	var tries atomic.Int64
