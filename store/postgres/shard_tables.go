@@ -3,6 +3,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -76,6 +77,11 @@ func (s *Store) GuardRows(ctx context.Context) error {
 		if _, err := s.outcomes.Exec(ctx, `SELECT keelwright_slot(jsonb_populate_record(NULL::`+table+`, '{}'))`); strings.HasPrefix(sqlState(err), "42") {
 			return keelwright.Decline("it cannot guard %s, since keelwright_slot fails under the store's role and search_path: %v", table, err)
 		}
+		denied := keelwright.Decline("it cannot guard %s until %s has TRIGGER on that table, and CREATE on the schema %s", table, s.user, s.schema)
+		var allowed bool // the server would ask only once it had locked the table
+		if err := s.outcomes.QueryRow(ctx, `SELECT has_table_privilege($1::text, 'TRIGGER')`, table).Scan(&allowed); err != nil || !allowed {
+			return cmp.Or(err, denied)
+		}
 		var alter pgx.Batch
 		if alter.Queue(limitLockWait); !hasFunction {
 			alter.Queue(`SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true)`) // or a writer's temporary table would come first
@@ -86,7 +92,7 @@ func (s *Store) GuardRows(ctx context.Context) error {
 			WHEN (current_setting('` + moving + `', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION keelwright_slot_guard()`)
 		switch err := s.durably(ctx, &alter); {
 		case sqlState(err) == noPrivilege:
-			return keelwright.Decline("it cannot guard %s until %s has TRIGGER on that table, and CREATE on the schema %s", table, s.user, s.schema)
+			return denied
 		case isConflict(err):
 			return sqlwork.ErrTableKept
 		case err != nil:

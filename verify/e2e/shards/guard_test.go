@@ -214,6 +214,19 @@ func TestAShardOutlivesTheDatabaseUserThatGuardedIt(t *testing.T) {
 	b.wantError(err, "belongs to another shard")
 }
 
+func TestAShardThatMayNotAddItsGuardDoesNotWaitToLockTheTable(t *testing.T) {
+	t.Parallel()
+	branch := onServer(localdb.Postgres)(t).(sqlBranch)
+	must(branch.db.Exec(`CREATE ROLE clerk LOGIN; GRANT ALL ON SCHEMA shard1 TO clerk`))
+	branch.dsn += "&user=clerk"
+	store, writer := branch.open().(shard.Store), must(branch.db.Begin())
+	defer writer.Rollback()
+	must(writer.Exec(branch.insert(customerIn(false))))
+	if err := store.GuardRows(t.Context()); !strings.Contains(fmt.Sprint(err), "has TRIGGER") {
+		t.Errorf("got %v, and want to be told of the grant", err)
+	}
+}
+
 func TestThePostgresGuardFindsWhatTheStoreFindsOrIsNotAdded(t *testing.T) {
 	b := newBank(t, onServer(localdb.Postgres)).split(2)
 	first := b.branches[0].(sqlBranch)
