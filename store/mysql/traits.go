@@ -50,7 +50,7 @@ var signs = map[traits]string{
 	usesSession:                "@",
 	usesSession | fillsSession: "temporary prepare",
 	asksForLast:                "last_insert_id @+identity row_count rowcount found_rows lastval currval previous+value",
-	unknown:                    "execute",
+	unknown &^ isUnread:        "execute", // see builds
 }
 
 // assigns matches wherever a user variable may get a value, even behind a comment.
@@ -64,6 +64,9 @@ var forShare = regexp.MustCompile(`(?i)for` + blanks + `(share|[-/#*])`)
 
 // shareMode does the same for LOCK IN SHARE MODE, since a handler that is refused for two columns' names has no way round.
 var shareMode = regexp.MustCompile(`(?i)share` + blanks + `(mode|[-/#*])`)
+
+// builds matches where a text becomes a statement, also with a comment between the words. Either verb alone is common in comments and data.
+var builds = regexp.MustCompile(`(?i)execute` + blanks + `(immediate|[-/#*])|prepare` + blanks + `(["\x60\[]|[^\s\v]*` + blanks + `(from|[-/#*]))`)
 
 // accountSetting leaves out an UPDATE of a column named password.
 var accountSetting = regexp.MustCompile(`(?i)set\s+(default\s+role|password\s+for)|(^|[;'"]|\*/|(--|#).*|\b(begin|then|else))\s*set\s+password\b`)
@@ -92,10 +95,11 @@ func wordsOf(sql string) words {
 	}
 }
 
-// asStatic is for SQL in which the server allows no EXECUTE, so that the word is only data or a name.
+// asStatic is for SQL in which the server allows no PREPARE or EXECUTE, so that either word is only data or a name.
 func (w words) asStatic() words {
 	rest := maps.Clone(w)
 	delete(rest, "execute")
+	delete(rest, "prepare")
 	return rest
 }
 
@@ -148,6 +152,9 @@ func ownTraits(sql string, w words) (found traits) {
 	if w["share"] && (forShare.MatchString(sql) || w["lock"] && w["mode"] && shareMode.MatchString(sql)) {
 		found |= sharesLocks | asksToShare
 	}
+	if (w["execute"] && w["immediate"] || w["prepare"] && w["from"]) && builds.MatchString(sql) {
+		found |= isUnread
+	}
 	if (w["password"] || w["role"]) && accountSetting.MatchString(sql) {
 		found |= setsAccount
 	}
@@ -190,18 +197,21 @@ func (c code) reached(database string, w words, own traits) (found traits) {
 func (c code) traitsOf(statement string) (own, stored traits) {
 	w := wordsOf(statement)
 	names := w
-	if w["execute"] && isSingle(statement) && slices.Contains(singleVerbs, verbOf(statement)) {
+	if (w["execute"] || w["prepare"]) && isSingle(statement) && (verbOf(statement) == "call" || slices.Contains(singleVerbs, verbOf(statement))) {
 		w = w.asStatic()
 	}
 	own = ownTraits(statement, w)
 	stored = c.reached(c.database, names, own) & always
+	if stored&^own&isUnread != 0 && !strings.ContainsAny(statement, `\"`) { // a name in its strings is only data, if the sql_mode cannot change which those are
+		stored = stored&^isUnread | c.reached(c.database, wordsOf(withoutStrings(statement)), own)&isUnread
+	}
 	if !utf8.ValidString(statement) && strings.ContainsRune(withoutStrings(statement), utf8.RuneError) {
 		stored |= unknown // a name in another encoding could be any code's
 	}
 	// Its strings are anybody's data, and should not get it refused. With a backslash, where they end depends on the sql_mode.
 	if own&^writes != 0 && !w["execute"] && !strings.Contains(statement, `\`) {
 		bare := withoutStrings(statement)
-		own = own&(swallows|writes) | ownTraits(bare, wordsOf(bare))
+		own = own&(swallows|writes|isUnread) | ownTraits(bare, wordsOf(bare))
 	}
 	return own, stored
 }

@@ -23,11 +23,40 @@ func TestATraitIsFoundHoweverItsWordsAreSpelled(t *testing.T) {
 		"SELECT 1, 2 INTO a, @b":                           usesSession | fillsSession,
 		"EXECUTE IMMEDIATE 'DO GET_LOCK(1, 0)'":            unknown | namesLocks,
 		"UPDATE jobs SET state = 'execute'":                writes,
-		"DELETE FROM jobs; EXECUTE s":                      unknown,
+		"DELETE FROM jobs; EXECUTE IMMEDIATE ?":            unknown,
 		"INSERT INTO t VALUES (LAST_INSERT_ID(), 'a@b.c')": writes | asksForLast,
 	} {
 		if got, _ := (code{}).traitsOf(sql); got != want {
 			t.Errorf("%q has the traits %08b, want %08b", sql, got, want)
+		}
+	}
+}
+
+func TestOnlyCodeThatIsBuiltOrHiddenCountsAsUnread(t *testing.T) {
+	c := code{"shop", map[string][]*object{}}
+	for name, traits := range map[string]traits{
+		"refunds": unknown,
+		"book":    traitsOfText("BEGIN /* prepare and execute the booking */ INSERT INTO jobs SELECT 'execute' FROM DUAL; END"),
+		"build":   traitsOfText("PREPARE/**/s\nFROM @text"),
+	} {
+		c.objects[name] = []*object{{"shop", split(name), traits}}
+	}
+	c.objects["hidden."] = []*object{{"hidden", []string{"hidden."}, unknown << onWrite}}
+	for sql, want := range map[string]bool{
+		"CALL book()":                             false,
+		"CALL note('execute immediate')":          false,
+		"INSERT INTO notes VALUES ('no refunds')": false,
+		"SELECT * FROM refunds":                   true,
+		"SELECT * FROM `Refunds`":                 true,
+		`SELECT * FROM "refunds"`:                 true, // with ANSI_QUOTES
+		"SELECT 1 /*!50000 FROM refunds */":       true,
+		"DELETE FROM hidden.notes":                true,
+		"CALL build()":                            true,
+		"PREPARE `a b` FROM @text":                true,
+		"EXECUTE/**/IMMEDIATE @text":              true,
+	} {
+		if own, stored := c.traitsOf(sql); ((own|stored)&isUnread != 0) != want {
+			t.Errorf("whether %q counts as unread is not %t", sql, want)
 		}
 	}
 }
