@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // logPosition returns how far PostgreSQL has written its log, or 0 if it has no synchronous standby.
@@ -54,11 +55,37 @@ func awaitSemiSync(ctx context.Context, s session) error {
 		}
 		before = after
 	}
-	return err
+	if err != nil || before == "" {
+		return err
+	}
+	return s.awaitApplied(ctx)
+}
+
+// awaitApplied waits until the store in this database has seen a standby apply all that came before. A standby that has only received
+// a change may never apply it, and the relay's pool does not lead there. Package store/mysql writes the tickets, at least twice a second.
+func (s session) awaitApplied(ctx context.Context) error {
+	var ticket int64
+	for _, query := range []string{
+		`SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'keelwright_flush'`,
+		`SELECT UUID_SHORT() & ~(1 << 63) FROM keelwright_flush WHERE id = 1`,
+	} {
+		var err error
+		if ticket, err = s.number(ctx, query); ticket == 0 || err != nil { // no store looks at this database's standbys
+			return err
+		}
+	}
+	for began := time.Now(); time.Since(began) < callLimit; time.Sleep(10 * time.Millisecond) {
+		applied, err := s.number(ctx, fmt.Sprintf(`SELECT COUNT(*) FROM keelwright_flush WHERE id = 2 AND count - %d BETWEEN 0 AND %d`, ticket, 1<<24-1))
+		if applied > 0 || err != nil {
+			return err
+		}
+	}
+	return errors.New("no standby is known to have applied the events' transactions: see that the service is running, and what its log says of the standby")
 }
 
 // semiSyncInterruptions fails if the server has given up waiting for its standby. MariaDB also gives up
 // if a KILL reaches any session that commits in the same group, and of that the only trace is its count of those.
+// The result is empty if the server has no such standby.
 func semiSyncInterruptions(ctx context.Context, s session) (string, error) {
 	values := map[string]string{}
 	isOn := func(list, name string) (bool, error) {
@@ -80,7 +107,7 @@ func semiSyncInterruptions(ctx context.Context, s session) (string, error) {
 			"bring the standby back, or turn semi-synchronous replication off to go on without it")
 	}
 	if !s.isMariaDB || err != nil {
-		return "", err
+		return "0", err
 	}
 	return values["com_kill"], s.checkNoKillRuns(ctx)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -32,10 +33,15 @@ const (
 // covers reports whether t is the other ticket, or was drawn after it from the same server.
 func (t ticket) covers(other ticket) bool { return t-other < ticketRange }
 
-// write returns a statement like flush, after which row 1 covers the ticket.
-func (t ticket) write() string {
-	return fmt.Sprintf(`INSERT INTO keelwright_flush VALUES (0, 1), (1, %d)
-		ON DUPLICATE KEY UPDATE count = CASE WHEN id = 0 THEN count + 1 WHEN count BETWEEN %[1]d AND %d THEN count ELSE %[1]d END`, t, t+ticketRange-1)
+// write returns a statement like flush, after which row 1 covers the ticket. Row 2 then covers an earlier one that a standby is
+// known to have applied. That is for package outbox, which cannot reach the standbys.
+func (t ticket) write(applied ticket) string {
+	rows := fmt.Sprintf(`(0, 1), (1, %d)`, t)
+	if t.covers(applied) {
+		rows += fmt.Sprintf(`, (2, %d)`, applied)
+	}
+	return fmt.Sprintf(`INSERT INTO keelwright_flush VALUES %s ON DUPLICATE KEY UPDATE
+		count = CASE WHEN id = 0 THEN count + 1 WHEN count - VALUES(count) BETWEEN 0 AND %d THEN count ELSE VALUES(count) END`, rows, ticketRange-1)
 }
 
 // listStandbys reads the addresses that the operator has given. The server's own list takes a privilege that a service should not have.
@@ -52,8 +58,9 @@ func listStandbys(ctx context.Context, conn *sql.Conn) (addresses []string, _ er
 
 // standbys has a connection to each listed server.
 type standbys struct {
-	store  *Store
-	config *mysql.Config // the primary's
+	store   *Store
+	config  *mysql.Config // the primary's
+	applied atomic.Uint64 // the ticket that await last found
 
 	mu        sync.Mutex
 	byAddress map[string]*standby // nil once the store is closed
@@ -75,6 +82,7 @@ func (all *standbys) await(ctx context.Context, addresses []string, primary stri
 	for range listed {
 		reason := <-results
 		if reason == nil {
+			all.applied.Store(uint64(t))
 			return nil
 		}
 		reasons = append(reasons, reason)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/outbox"
+	"github.com/keelwright/keelwright/store/mysql"
 )
 
 func add(t *testing.T, db *sql.DB, box *outbox.Outbox, events ...outbox.Event) {
@@ -206,6 +207,44 @@ func TestNoEventIsPublishedWhileAKillCouldEndTheWaitForTheStandby(t *testing.T) 
 		t.Error("an event was published on the strength of a wait that may have been cut short")
 	}
 	check(t, ask(`SELECT RELEASE_LOCK('gate')`))
+	b.await(t, "late", 1, 30*time.Second)
+}
+
+// The standby goes on acknowledging. The store is reviewed as a service's would be, and the event is of a local transaction.
+func TestNoEventIsPublishedThatTheStandbyHasNotApplied(t *testing.T) {
+	t.Parallel()
+	pair, err := localdb.NewPair(localdb.MariaDB)
+	check(t, err)
+	defer pair.Close()
+	check(t, pair.Primary.Create("billing"))
+	db, err := pair.Primary.Open("billing")
+	check(t, err)
+	defer db.Close()
+	standby, err := pair.Standby.Open("")
+	check(t, err)
+	defer standby.Close()
+	box, err := outbox.Open(t.Context(), db)
+	check(t, err)
+	store, err := mysql.Open(t.Context(), pair.Primary.DSN("billing"), mysql.NoHandler)
+	check(t, err)
+	defer store.Close()
+	_, _ = store.Held(t.Context()) // it has written its ticket, even if it then gives up
+	go func(ctx context.Context) {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			_, _ = store.Held(ctx)
+		}
+	}(t.Context())
+
+	var b broker
+	_, err = standby.Exec(`STOP SLAVE SQL_THREAD`)
+	check(t, err)
+	add(t, db, box, outbox.Event{Topic: "booked", Key: "late"})
+	defer relay(box, b.publish)()
+	if time.Sleep(time.Second); len(b.payloads("late")) > 0 { // a slow machine can only make the test miss it
+		t.Error("an event was published that a failover would have lost")
+	}
+	_, err = standby.Exec(`START SLAVE SQL_THREAD`)
+	check(t, err)
 	b.await(t, "late", 1, 30*time.Second)
 }
 
