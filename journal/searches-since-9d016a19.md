@@ -26,7 +26,7 @@ Leads that nobody has followed:
 - A proxy may hide a restart of a service that keeps its own records from its agent.
 - Services and clients may keep a revoked acceptor's layout, as the commands do (guard-2106).
 - A SQLAlchemy listener with `named=True` may choose a tenant unseen.
-- MySQL twice held locks for 33 s at `9d016a19`, and once for 9.5 s since, each time short of CPU.
+- MySQL twice held locks for 33 s at `9d016a19`, and once for 9.5 s since, each time short of CPU. [sql-3901](bugs/sql-3901-waiting-calls-keep-a-server-slow.md) is a likely cause.
 - On a starved machine, `verify/e2e/shards` once found a service not connected, and once no majority. Neither was traced.
 
 ## The promises, checked again

@@ -1,6 +1,6 @@
 # limit-11. A standby that does not apply or sync is counted as holding votes
 
-**Fixed.** The review of the documents' warnings found it. A MariaDB or MySQL standby whose SQL thread had stopped, or that did not sync, went on acknowledging, and nothing said so until a failover.
+**Open.** It is fixed in MariaDB and MySQL, and not in PostgreSQL. The review of the documents' warnings found it. A MariaDB or MySQL standby whose SQL thread had stopped, or that did not sync, went on acknowledging, and nothing said so until a failover.
 
 **Cause.** The store saw only the primary, which hears only from the standby's I/O thread.
 
@@ -8,4 +8,4 @@
 
 **Tests.** `TestNoVoteRestsOnAStandbyThatCouldLoseIt` and `TestOneListedStandbyIsNeededAndIsEnough` (`store/mysql`).
 
-**PostgreSQL** has no filters, and its promotion applies all that was received. Its store does not connect to a standby, so it still trusts one that has `fsync = off` and says that it has synced.
+**PostgreSQL** has no filters, and its promotion applies all that was received. Its store does not connect to a standby, so it still trusts one that has `fsync = off` and says that it has synced. The same list of standbys would close that, and has not been tried. `TestNoVoteRestsOnAStandbyThatDoesNotSync` (`store/postgres`) shows it, and is marked as a known bug.

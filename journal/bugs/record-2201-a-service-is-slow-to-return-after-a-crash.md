@@ -6,4 +6,5 @@
 
 **Cause.** It has not been traced. Our guess is that the check of a store after its database's restart has become longer, by [open-1's fix](open-1-one-group-admitted-a-store.md).
 
-**Not yet tried.** Run that seed on idle cores, at both commits.
+**Tried.** After the fix of [sql-3901](sql-3901-waiting-calls-keep-a-server-slow.md), that seed passed its one run, on about two cores. But the margin was thin. After the five restarts, the first vote of prepared came in 2.5 to 4.4 s,
+and the last caller was told *unreachable* after 1.8 to 5.3 s. The store was applying outcomes within a second each time, so the rest lies in the check and the backlog. We have not told those two apart.

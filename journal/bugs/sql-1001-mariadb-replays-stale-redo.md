@@ -20,11 +20,11 @@ With plain statements and no Keelwright, a kill at such an end did damage 26 tim
 | 10.11.18 and 10.11.19, Debian 12's builds | Both were run. | yes |
 | 10.11.9 to 10.11.17 | By inference. The branch that keeps the buffer works in units of `write_size`, which came with [MDEV-33894](https://github.com/MariaDB/server/pull/3363) in June 2024. It shows in the review of [MDEV-35577](https://github.com/MariaDB/server/pull/3680) that December. | probably |
 | Earlier releases with this format of log | Two copies of the file from before `write_size` were read. Both swap the buffers at every write. | not by their source |
-| Later series | The one recent copy of the file that was read has the branch. No fix was found among MariaDB's pull requests. `Open` refuses these anyway, as untested. | probably |
+| 11.8.9, Debian 13's build | It was run. The marked test found damage in four runs of four, and its control in none. | yes |
 | MySQL 8.4.2 | It came through 807 kills at random moments. Its log is written by other code. | not seen |
 
 The copies of the source had no release's name on them, and the repository's history could not be had, so the first release with the fault is not certain. That 10.11.9 was the first after June 2024 is from memory.
-Debian has no other build, and conda-forge's `mariadb` is only the Python driver.
+Debian's unstable release has 11.8.9 too, and conda-forge's `mariadb` is only the Python driver.
 
 ## What was tried
 

@@ -1,6 +1,14 @@
 # sql-5. Joined calls lost their locks before the outcome
 
-**Open.** After a restart, another program can take a row that a held part only locked, for which `TestOtherProgramsWaitForALockedRowAfterARestart` is marked as a known bug. That is the server's own behaviour under any XA client, as `TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem` shows. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md). The rest of this file describes the code and the tests at `28b0bb78`.
+**Open.** After a restart, another program can take a row that a held part only locked, for which `TestOtherProgramsWaitForALockedRowAfterARestart` is marked as a known bug. That is the server's own behaviour under any XA client, as `TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem` shows. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md).
+
+**Why no refusal helps.** Take two runs that are the same until the vote. In one the server restarts, and another program takes the row before the store has connected. So the store could only refuse, beforehand, every part that locks a row and does not change it.
+The server does not say which parts do, and any `UPDATE` may, so that would refuse nearly all work.
+
+**The service itself** waits for such a part only if [that was noted](limit-10-a-handlers-locks-end-early.md). A handler's statement that changes some of the rows that it locks is not, nor is an upsert that changes nothing under `clientFoundRows`. `TestTheServiceWaitsForEachRowThatAWriteLockedAfterARestart` shows the first, and is marked.
+To note every write would close that half. It was tried under one setting, where it failed the store's contract, which has new work begin beside a part that was held across a crash.
+
+The rest of this file describes the code and the tests at `28b0bb78`.
 
 **How it showed.** A handler that was right in a database of its own sold one slot twice. It used `pg_advisory_lock`, `GET_LOCK` or `LOCK IN SHARE MODE`, or its role asked for SERIALIZABLE. MariaDB also lost a `FOR UPDATE` in a restart.
 

@@ -1,6 +1,6 @@
 # sql-8. Two held parts stop a MariaDB standby, which goes on acknowledging
 
-**Fixed.** MariaDB's standby can still stop, as it does under plain XA, but no vote rests on it afterwards. The search of the SQL stores found it.
+**Fixed.** MariaDB's standby can still stop, as it does under plain XA, but no vote rests on it afterwards. That it then stops the service is [sql-3101](sql-3101-a-stopped-standby-stops-the-service.md). The search of the SQL stores found it.
 
 **How it showed.** The standby applied neither of two commits, nor twenty later ones that were confirmed, and could not be promoted with them.
 

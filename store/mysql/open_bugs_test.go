@@ -1,13 +1,59 @@
 package mysql_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 )
+
+// The control is TestAStandbyAppliesPartsThatChangeATableWithNoPrimaryKey's.
+func TestNeighboursInAUniqueIndexDoNotStopTheService(t *testing.T) {
+	onlyMariaDB(t, "such fault")
+	t.Parallel()
+	knownbug.MayFail(t, "sql-3101")
+	if votes := voteForNeighbours(t); votes != 2 {
+		t.Errorf("%d of 2 parts got a vote", votes)
+	}
+}
+
+// A replica that starts must list the held parts before it can finish them.
+func TestAHeldPartIsFoundWhileTheStandbyIsBehind(t *testing.T) {
+	onlyMariaDB(t, "difference here")
+	t.Parallel()
+	knownbug.Fails(t, "sql-3103") // the control is TestNothingIsReportedBeforeTheStandbyHasIt
+	pair, req := dialect.Pair(t), sqltest.Request(1, "k")
+	db := pair.Database(t)
+	sqltest.Check(t, db.Store().Prepare(t.Context(), req))
+	backup, err := pair.Promoted(db).Conn(t.Context())
+	sqltest.Check(t, err)
+	defer backup.Close()
+	sqltest.Check(t, runLines(t.Context(), backup, sqltest.Request(0, `FLUSH TABLES WITH READ LOCK`)))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if held, err := db.Store().Held(ctx); len(held) != 1 {
+		t.Errorf("Held = %v, %v", held, err)
+	}
+}
+
+// The control is TestAHandlerKeepsARowThatItOnlyLockedAcrossARestart.
+func TestTheServiceWaitsForEachRowThatAWriteLockedAfterARestart(t *testing.T) {
+	onlyMariaDB(t, "difference here")
+	dialect := dialect.Apart(t)
+	knownbug.Fails(t, "sql-5")
+	db := dialect.Database(t)
+	db.Do(`INSERT INTO counts VALUES ('booking', 0), ('voyage', 1)`)
+	sqltest.Check(t, open(t, db.DSN, runLines).Prepare(t.Context(), sqltest.Request(1, "UPDATE counts SET n = 1")))
+	time.Sleep(time.Second) // the server's lives are told apart by the second in which they began
+	db.Restart()
+	if db.Store().Prepare(t.Context(), sqltest.Request(2, "voyage")) == nil {
+		t.Error("another part has taken the row of a held one")
+	}
+}
 
 // The control is TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem.
 func TestOtherProgramsWaitForALockedRowAfterARestart(t *testing.T) {

@@ -47,6 +47,11 @@ func TestAStandbyAppliesPartsThatChangeATableWithNoPrimaryKey(t *testing.T) {
 // MariaDB's standby then stops for good, and is promoted with only what it has applied.
 func TestAStandbyThatStopsAtNeighboursInAUniqueIndexHasEveryVote(t *testing.T) {
 	t.Parallel()
+	voteForNeighbours(t)
+}
+
+// voteForNeighbours returns how many of two parts got a vote, and fails the test if a failover loses one of those.
+func voteForNeighbours(t *testing.T) int {
 	pair, ctx := dialect.Pair(t), t.Context()
 	db := pair.Database(t)
 	db.Do(`CREATE TABLE berths (id INT PRIMARY KEY, day INT UNIQUE)`, `INSERT INTO berths VALUES (1, 10), (2, 20), (3, 30)`)
@@ -89,4 +94,5 @@ func TestAStandbyThatStopsAtNeighboursInAUniqueIndexHasEveryVote(t *testing.T) {
 	if ids := standby.Number(`SELECT SUM(id) FROM berths`); ids != want {
 		t.Errorf("after %d commits the ids add up to %d, and not %d", len(voted), ids, want)
 	}
+	return len(voted)
 }
