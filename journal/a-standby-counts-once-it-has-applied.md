@@ -5,7 +5,7 @@ In MariaDB and MySQL, the primary hears only from a standby's I/O thread. Four b
 
 ## The rule
 
-Each answer of the store already [ends with a write](sql-failover.md#read-and-then-write). That write now carries a ticket, which is a value of the primary's `UUID_SHORT()`, drawn after all that the answer rests on.
+Each answer of the store already [ends with a write](sql-failover.md#read-and-then-write). That write now carries a ticket, which is made of the primary's id and its `UUID_SHORT()`, and drawn after all that the answer rests on.
 The store answers once a standby shows that ticket or a later one. The standby must then replicate from this primary, have its SQL thread running, sync its files, and have no filter. The count of `KILL` statements is no longer needed.
 
 The ticket is a second row of `keelwright_flush`. A third has the last one that was found applied, [for the outbox](bugs/sql-3102-the-outbox-counted-a-stopped-standby.md). Earlier releases ignore both, so no format changes.

@@ -67,7 +67,7 @@ func (s session) awaitApplied(ctx context.Context) error {
 	var ticket int64
 	for _, query := range []string{
 		`SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'keelwright_flush'`,
-		`SELECT UUID_SHORT() & ~(1 << 63) FROM keelwright_flush WHERE id = 1`,
+		`SELECT (UUID_SHORT() & ((1 << 56) - 1)) + (CRC32(@@global.server_id) << 30) FROM keelwright_flush WHERE id = 1`,
 	} {
 		var err error
 		if ticket, err = s.number(ctx, query); ticket == 0 || err != nil { // no store looks at this database's standbys

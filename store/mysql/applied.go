@@ -26,7 +26,8 @@ import (
 type ticket uint64
 
 const (
-	drawTicket  = `UUID_SHORT() & ~(1 << 63)`
+	// UUID_SHORT() has only one byte of the server's id, so a hash of the whole takes its place. Package outbox draws them likewise.
+	drawTicket  = `(UUID_SHORT() & ((1 << 56) - 1)) + (CRC32(@@global.server_id) << 30)`
 	ticketRange = 1 << 24 // see serverLife
 )
 
@@ -212,7 +213,7 @@ func (b *standby) read(ctx context.Context) (found progress, _ error) {
 		return found, err
 	}
 	var lacks string
-	err = conn.QueryRowContext(ctx, `SELECT @@server_id, CONCAT_WS(', ',
+	err = conn.QueryRowContext(ctx, `SELECT @@global.server_id, CONCAT_WS(', ',
 		IF(@@innodb_flush_log_at_trx_commit IN (0, 2), 'innodb_flush_log_at_trx_commit = 1', NULL), IF(`+neverSyncs+`, 'innodb_flush_method = O_DIRECT', NULL),
 		IF(@@log_bin AND @@sync_binlog <> 1, 'sync_binlog = 1', NULL), IF(@@sync_relay_log <> 1, 'sync_relay_log = 1', NULL), `+f.standbyLacks+`)`).Scan(&found.id, &lacks)
 	if err != nil {

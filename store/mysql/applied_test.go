@@ -121,3 +121,23 @@ func TestAWaitForTheStandbyThatEndsUnseenGivesNoAnswer(t *testing.T) {
 	sqltest.Check(t, pair.Heal())
 	sqltest.Eventually(t, "it answers again", func() bool { _, err := store.Held(ctx); return err == nil })
 }
+
+// After a switchover, each server has the other's last ticket. A new id stands for a second server that was started in the
+// same second, since UUID_SHORT() has only that and the id's last byte.
+func TestTheTicketsOfTwoServersLieFarApart(t *testing.T) {
+	t.Parallel()
+	db := dialect.Pair(t).Database(t)
+	store := open(t, db.DSN, count)
+	next := func(last int64) (ticket int64) {
+		sqltest.Eventually(t, "the store writes a ticket", func() bool {
+			_, _ = store.Held(t.Context()) // which fails once the standby follows another id
+			return db.QueryRow(`SELECT count FROM keelwright_flush WHERE id = 1`).Scan(&ticket) == nil && ticket != last
+		})
+		return ticket
+	}
+	first := next(0)
+	db.Do(`SET GLOBAL server_id = @@server_id + 256`)
+	if second := next(first); max(first-second, second-first) < 1<<24 {
+		t.Errorf("one of the tickets %d and %d would be taken to cover the other", first, second)
+	}
+}
