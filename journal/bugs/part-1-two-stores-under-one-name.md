@@ -14,7 +14,7 @@
 - A store that has really been lost needs an operator before an empty one can serve.
 - A stolen service credential can take the name, and so stop the real store until [it is revoked](core-18-a-taken-name-outlasts-the-revocation.md).
 
-**Limits.** A copy of a store has its identity; see [check-1](check-1-a-copy-served-beside-its-original.md). And suppose that one acceptor has been away ever since a service first started, a second loses its disk, and both the third and the real store are down. Then the two in reach look exactly as they would for a new service, and give the name to whoever asks. When the others are back both stores stop, until an operator chooses.
+**Limits.** A copy of a store has its identity; see [check-1](check-1-a-copy-served-beside-its-original.md). And suppose that one acceptor has been away ever since a service first started, a second's disk [silently goes back](guard-3103-an-emptied-disk-gave-a-name-away.md) to before then, and both the third and the real store are down. Then the two in reach look exactly as they would for a new service, and give the name to whoever asks. When the others are back both stores stop, until an operator chooses.
 
 **A follow-up.** At first, `status` showed a new service as connected before its store had been accepted, so a script that waited for that could go on too soon. It now waits for the confirmed claim.
 

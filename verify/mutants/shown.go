@@ -27,6 +27,9 @@ var shownBugs = []bug{
 	{"whole-beside-a-shard", "A store takes the name of a service that has been split, and serves every key.", []edit{
 		{protocol, "SecondShard: bd.secondShard(s)}", "}"},
 	}},
+	{"emptied-disk-offers", "An acceptor that has lost its disk offers a name before it has met every member.", []edit{
+		{protocol, "!m.Confirmed && !bd.peers.own().Informed", "false"},
+	}},
 	{"earlier-generation-covers", "A process from before an operator's word covers a later commit.", []edit{
 		{protocol, "return m.Generation > generation && m.State >= protocol.Serving", "return false"},
 	}},

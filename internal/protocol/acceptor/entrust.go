@@ -23,9 +23,10 @@ const pieceBytes = 256 << 10
 type trustee struct {
 	modern bool // see [protocol.Hello]. An earlier release keeps no lists
 
-	pieces      []protocol.Entrust // that it has yet to save
-	piecesSaved uint64
-	bequeathed  bool
+	pieces       []protocol.Entrust // that it has yet to save
+	piecesSaved  uint64
+	bequeathed   bool
+	lastBindings uint64 // the piece that ends the bindings which it was bequeathed
 
 	askedToCover map[string]bool // by us
 	asksToCover  map[string]coverRequest
@@ -127,6 +128,7 @@ func (bd *binder) bequeath(to *session) (saved bool) {
 		to.bequeathed = true
 		for some := range slices.Chunk(passable(bd.all()), bindingsPerMessage) {
 			bd.entrust(to, protocol.Entrust{Bindings: some})
+			to.lastBindings = to.piecesSaved + uint64(len(to.pieces))
 		}
 		for some := range slices.Chunk(bd.allMarks(), bindingsPerMessage) {
 			bd.entrust(to, protocol.Entrust{Marks: some})
