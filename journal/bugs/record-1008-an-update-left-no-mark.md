@@ -8,6 +8,8 @@
 
 **Fix.** An idle process raises it every five seconds, and every process once more as it stops. That covers plain SQL too, which a hook in `Update` would not. The last five seconds before a crash, and writes while the service is not served, leave no record, and the guarantees say so.
 
+No check can find the loss of plain SQL, or of a write while the service is not served: the backup and the acceptors are the same whether or not it was made. A served `Update` could wait until a majority had a later mark. That was not built, since it would make a write to one store fail whenever the acceptors are away.
+
 **Tests.** `TestABackupOfAServiceWithoutTransactionsIsRefused`, `TestABackupThatLacksAnUpdateIsRefusedAfterACleanStop`, and the planted bug `idle-mark-not-raised`.
 
 **Cost.** A synced write every five seconds. A copy of an idle store, or a standby that has stalled, needs a word even if it lacks only marks.
