@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/word"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -162,4 +163,20 @@ func TestABackupThatLacksAnUpdateIsRefusedAfterACleanStop(t *testing.T) {
 		t.Fatalf("Serve returned %v", err)
 	}
 	mustStart(t, profile, backUp(t, original, dir)) // the control
+}
+
+// The test above is the control. To close the store first leaves no last mark, as a crash does.
+func TestABackupThatLacksAnUpdateIsRefusedAfterACrash(t *testing.T) {
+	t.Parallel()
+	knownbug.MayFail(t, "record-1008")
+	cluster, dir := keelwrighttest.New(t), t.TempDir()
+	profile, original := cluster.ServiceProfile("vessel"), openVesselIn(t, dir)
+	service := mustStart(t, profile, original)
+	backup := backUp(t, original, dir)
+	record(t, original, 1)
+	original.Close()
+	service.Close()
+	if _, err := start(t, profile, backup); !needsGeneration(err, "1") {
+		t.Errorf("Serve returned %v", err)
+	}
 }

@@ -50,6 +50,47 @@ func TestAServiceThatRestartsWorksWhileOneGroupIsAway(t *testing.T) {
 	})
 }
 
+// This is an operator's way out of that wait, if the group's disks are gone for good.
+func TestAServiceThatRestartsWorksOnceALostGroupHasEmptyDisks(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(2)
+	n := c.serveVolume(data, 0)
+	for _, a := range c.acceptors[3:] {
+		a.synced = 0
+		c.restart(a)
+	}
+	c.runAmong(5*time.Second, c.acceptors[:3])
+	if c.runAmong(5*time.Second, c.acceptors); !n.hasEveryKey() {
+		t.Error("it still takes no key")
+	}
+}
+
+func TestALostCommitIsFoundThoughItsTablesWentBackByAMoment(t *testing.T) {
+	withAndWithout(t, "open-8", func(t *testing.T, betweenSamples bool) {
+		c, data := afterADeath(1)
+		n, lost := c.serveVolume(data, 0), uint32(0)
+		p := n.Machine.(*participant.Participant)
+		if c.heal(); betweenSamples {
+			lost = 1
+		}
+		for i := range uint32(3) {
+			part := nthPart(i)
+			c.offer(c.acceptors[0], n, part)
+			p.Prepared(c.now, part, nil)
+			p.SyncBegan()
+			p.Synced(c.now)
+			c.hand(c.acceptors[0], n, protocol.Decision{ID: part.ID, Outcome: protocol.Committed})
+			if p.Finished(c.now, part, true); i != lost {
+				data[seriesOf(part)] = 1
+			}
+		}
+		c.loses = func(protocol.Message) bool { return true }
+		if c.pass(time.Second); n.hasEveryKey() {
+			t.Error("a commit is lost, and its key is free")
+		}
+	})
+}
+
 func TestABackupThatGotNoWorkCostsItsOriginalNothing(t *testing.T) {
 	withAndWithout(t, "part-1101", func(t *testing.T, undecided bool) {
 		c, data := afterADeath(1)

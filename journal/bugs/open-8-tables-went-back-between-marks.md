@@ -1,6 +1,6 @@
 # open-8. Tables that went back by less than a second were never noticed
 
-**Fixed.**
+**Open.** What remains is a restore under a running service that loses under 20 ms, or whose process dies within a second. `TestALostCommitIsFoundThoughItsTablesWentBackByAMoment` shows the first. The rest is fixed.
 
 **How it showed.** The review of the limits put PostgreSQL's rows back under a running service.
 

@@ -8,4 +8,4 @@
 
 **What has changed.** Callers and the log are told which group is missing. A group that is gone for good can be started with empty disks. The wait itself would end only if a service could leave a group out beforehand, which was not tried.
 
-**Test.** `TestAServiceThatRestartsWorksWhileOneGroupIsAway`, which is expected to fail.
+**Test.** `TestAServiceThatRestartsWorksWhileOneGroupIsAway`, which is expected to fail. `TestAServiceThatRestartsWorksOnceALostGroupHasEmptyDisks` has the way out.

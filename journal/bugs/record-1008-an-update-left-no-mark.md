@@ -1,6 +1,6 @@
 # record-1008. A backup that lacked any number of updates was served
 
-**Fixed.**
+**Open.** What remains is the last five seconds before a crash, which `TestABackupThatLacksAnUpdateIsRefusedAfterACrash` shows. The rest is fixed.
 
 **How it showed.** The outside check of clients' records emptied an account by `Update`, and restored a backup thirty seconds later.
 
