@@ -76,7 +76,7 @@ const unchecked = math.MaxUint64
 func (p *Participant) noteChecked() {
 	f := &p.failovers
 	if may := p.machine.MayBegin(); !f.mayBegin.Swap(may) && may && p.verdicts != nil {
-		p.verdicts.LacksNothing()
+		p.verdicts.LacksNothing(p.host.Services)
 	}
 	if what := p.machine.Awaits(); what == "" {
 		f.awaits.Store(nil)

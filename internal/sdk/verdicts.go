@@ -11,10 +11,11 @@ import (
 // Verdicts tells a store whether it has gone back in time, which it cannot know by itself. The methods must not block.
 // What they write must be durable by the end of the next Sync.
 type Verdicts interface {
-	// LacksNothing comes when the store may begin work.
-	LacksNothing()
+	// LacksNothing comes when the store may begin work for some of its services.
+	LacksNothing(services []string)
 	// LossAccepted comes before that, if an operator has accepted whatever it has lost; see [identity.Tenure.Rank].
-	LossAccepted(rank uint64)
+	// One that is moving to another cluster has most likely lost nothing.
+	LossAccepted(services []string, rank uint64, moving bool)
 }
 
 type verdictsKey struct{}
@@ -36,6 +37,6 @@ func (p *Participant) tellOfWord(ctx context.Context, word identity.Word) error 
 	if has, err := p.hasMark(ctx, told); has || err != nil {
 		return err
 	}
-	p.verdicts.LossAccepted(p.tenure.Rank(word.Generation()))
+	p.verdicts.LossAccepted(p.host.Services, p.tenure.Rank(word.Generation()), false)
 	return p.raise(ctx, told)
 }

@@ -45,7 +45,7 @@ const (
 	keyRaised     = 'm' // age(8) series(8)   → the number(4) to which the floor rose at that age
 	keyLedger     = 'l' // last index(8)      → first index(8), then part and text for each entry
 	keyGap        = 'n' // last index(8)      → first index(8) of some that the ledger has passed over, and how many(8) of those had entries
-	keyUnchecked  = 'u' //                    → index(8); see numbering.go
+	keyUnchecked  = 'u' //                    → two indexes(8), then tag(4) and index(8) for each credential; see numbering.go
 	keyCheckpoint = 'c' //                    → version(1), last log index(8), last ledger index(8)
 )
 

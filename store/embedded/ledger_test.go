@@ -45,6 +45,8 @@ func TestDrainingTheLedgerTakesLittleMemory(t *testing.T) {
 	}
 }
 
+var yard = []string{"yard"}
+
 func record(t *testing.T, db *DB, texts ...string) {
 	t.Helper()
 	for _, text := range texts {
@@ -65,9 +67,9 @@ func TestAGenerationKeepsItsIndexesThroughACrash(t *testing.T) {
 	for _, flushed := range []bool{false, true} {
 		fs := vfs.NewCrashableMem()
 		db := open(t, fs, nil)
-		verdicts{db}.LacksNothing()
+		verdicts{db}.LacksNothing(yard)
 		record(t, db, "a")
-		verdicts{db}.LossAccepted(1)
+		verdicts{db}.LossAccepted(yard, 1, false)
 		record(t, db, "b")
 		leapt := entries(t, db, 1)[1].Index
 		if flushed {
@@ -86,7 +88,7 @@ func servedBackup(t *testing.T) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
 	db := open(t, fs, nil)
 	check(t, db.Forget(t.Context(), []keelwright.Epoch{{Series: 1, Number: 1}}))
-	verdicts{db}.LacksNothing()
+	verdicts{db}.LacksNothing(yard)
 	record(t, db, "a")
 	return fs.CrashClone(vfs.CrashCloneCfg{})
 }
@@ -107,7 +109,7 @@ func TestAConsumerSkipsNoUpdateFromBeforeTheLossWasAccepted(t *testing.T) {
 		check(t, db.TrimLedger(4)) // which nothing can refuse yet
 		restart()
 		record(t, db, "d")
-		verdicts{db}.LossAccepted(1)
+		verdicts{db}.LossAccepted(yard, 1, false)
 		record(t, db, "e")
 		restart()
 		if err := db.TrimLedger(4); !errors.Is(err, ErrLedgerLost) || !strings.HasSuffix(err.Error(), "go on from 2") {
@@ -122,7 +124,7 @@ func TestAConsumerSkipsNoUpdateFromBeforeTheLossWasAccepted(t *testing.T) {
 func TestAStoreThatLacksNothingGoesOnCounting(t *testing.T) {
 	db := open(t, servedBackup(t), nil)
 	record(t, db, "b")
-	verdicts{db}.LacksNothing()
+	verdicts{db}.LacksNothing(yard)
 	record(t, db, "c")
 	if last := entries(t, db, 1)[2].Index; last != 3 {
 		t.Errorf("the third entry has the index %d", last)
@@ -138,7 +140,7 @@ func TestAPositionInOneCopySkipsNothingInAnother(t *testing.T) {
 	var copies [2]*DB
 	for i := range copies {
 		copies[i] = open(t, backup.CrashClone(vfs.CrashCloneCfg{}), nil)
-		verdicts{copies[i]}.LossAccepted(1)
+		verdicts{copies[i]}.LossAccepted(yard, 1, false)
 		record(t, copies[i], "b", "c")
 	}
 	for i, db := range copies {
@@ -146,5 +148,31 @@ func TestAPositionInOneCopySkipsNothingInAnother(t *testing.T) {
 		if err := db.TrimLedger(position); !errors.Is(err, ErrLedgerLost) || !strings.HasSuffix(err.Error(), "go on from 2") {
 			t.Errorf("TrimLedger = %v", err)
 		}
+	}
+}
+
+func TestAMoveGivesNoEntryTwice(t *testing.T) {
+	fs := servedBackup(t)
+	db := open(t, fs, nil)
+	record(t, db, "b")
+	position := entries(t, db, 2)[0].Index + 1
+	db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)
+	record(t, db, "c")
+	verdicts{db}.LossAccepted(yard, 1, true)
+	if got := consume(t, db, position); got != "c" {
+		t.Errorf("the consumer goes on with %q", got)
+	}
+}
+
+func TestAServiceThatLacksNothingHidesNoOthersLossFromAConsumer(t *testing.T) {
+	fs := servedBackup(t)
+	db := open(t, fs, nil)
+	verdicts{db}.LacksNothing([]string{"idle"})
+	record(t, db, "b", "c")
+	check(t, db.flush())
+	db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)
+	verdicts{db}.LossAccepted(yard, 1, false)
+	if err := db.TrimLedger(4); !errors.Is(err, ErrLedgerLost) || consume(t, db, 2) != "bc" {
+		t.Errorf("TrimLedger = %v", err)
 	}
 }

@@ -3,7 +3,11 @@ package embedded
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
@@ -17,7 +21,14 @@ type numbering struct {
 	last      uint64
 	gaps      []gap  // in order
 	unchecked uint64 // the first index since such an Open, or 0
-	drawn     uint32 // for the leap whose note comes next
+	unread    uint64 // the first of those that no consumer has come to from before them
+
+	// The same Open's index for each credential's services, since only one of them may have lost anything.
+	uncheckedFor map[uint32]uint64
+
+	// For the leap whose note comes next.
+	drawn uint32
+	from  uint64
 }
 
 // A gap is the indexes that a leap has passed over. The first few may have had entries, which now follow the gap.
@@ -34,24 +45,36 @@ const farAhead = 1 << 24
 var (
 	openedSeries  = noteSeries("opened")
 	checkedSeries = noteSeries("checked")
+	readSeries    = noteSeries("read")
+	lostSeries    = noteSeries("lost")
+	movedSeries   = noteSeries("moved")
 	drawnSeries   = noteSeries("drawn")
 	leapSeries    = noteSeries("leap")
 )
 
 func noteSeries(name string) uint64 { return uint64(identity.NamedMark("the ledger: "+name, 0).Series) }
 
+func credentialTag(services []string) uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, slices.Sorted(slices.Values(services))))
+}
+
 // verdicts implements [sdk.Verdicts].
 type verdicts struct{ db *DB }
 
-func (v verdicts) LacksNothing() {
+func (v verdicts) LacksNothing(services []string) {
 	v.db.mu.Lock()
 	defer v.db.mu.Unlock()
-	v.db.tellLedger(checkedSeries, 1)
+	v.db.tellLedger(checkedSeries, credentialTag(services))
 }
 
-func (v verdicts) LossAccepted(rank uint64) {
+func (v verdicts) LossAccepted(services []string, rank uint64, moving bool) {
 	v.db.mu.Lock()
 	defer v.db.mu.Unlock()
+	if moving {
+		v.db.tellLedger(movedSeries, 1)
+	} else {
+		v.db.tellLedger(lostSeries, credentialTag(services))
+	}
 	v.db.tellLedger(drawnSeries, rand.Uint32())
 	v.db.tellLedger(leapSeries, uint32(min(rank, maxRank)))
 }
@@ -68,9 +91,18 @@ func (db *DB) tellLedger(series uint64, number uint32) {
 func (l *ledger) take(note keelwright.Epoch, cp *checkpoint) bool {
 	switch note.Series {
 	case openedSeries:
-		l.setUnchecked(l.last+1, cp)
+		l.unchecked = cmp.Or(l.unchecked, l.last+1)
+		for tag, index := range l.uncheckedFor {
+			l.uncheckedFor[tag] = cmp.Or(index, l.last+1)
+		}
 	case checkedSeries:
-		l.setUnchecked(0, cp)
+		l.unchecked, l.uncheckedFor[note.Number] = 0, 0
+	case readSeries:
+		l.unread = l.last + 1
+	case lostSeries:
+		l.from = cmp.Or(l.uncheckedFor[note.Number], l.unchecked, l.last+1)
+	case movedSeries: // or a consumer would get some entries twice, though nothing was lost
+		l.from = max(cmp.Or(l.unchecked, l.last+1), l.unread)
 	case drawnSeries:
 		l.drawn = note.Number
 	case leapSeries:
@@ -78,27 +110,39 @@ func (l *ledger) take(note keelwright.Epoch, cp *checkpoint) bool {
 	default:
 		return false
 	}
+	l.saveChecks(cp)
 	return true
 }
 
 func (l *ledger) leap(to uint64, cp *checkpoint) {
 	l.save(cp)
-	g := gap{first: cmp.Or(l.unchecked, l.last+1), last: to}
+	g := gap{first: l.from, last: to}
 	g.moved = l.last + 1 - g.first
 	be := binary.BigEndian
 	cp.set(be.AppendUint64([]byte{keyGap}, g.last), be.AppendUint64(be.AppendUint64(nil, g.first), g.moved))
 	l.gaps, l.last = append(l.gaps, g), g.last+g.moved
-	l.setUnchecked(0, cp)
+	l.unchecked = 0
+	for tag := range l.uncheckedFor {
+		l.uncheckedFor[tag] = 0
+	}
 }
 
-func (n *numbering) setUnchecked(index uint64, cp *checkpoint) {
-	n.unchecked = index
-	cp.set([]byte{keyUnchecked}, binary.BigEndian.AppendUint64(nil, index))
+func (n *numbering) saveChecks(cp *checkpoint) {
+	be := binary.BigEndian
+	b := be.AppendUint64(be.AppendUint64(nil, n.unchecked), n.unread)
+	for _, tag := range slices.Sorted(maps.Keys(n.uncheckedFor)) {
+		b = be.AppendUint64(be.AppendUint32(b, tag), n.uncheckedFor[tag])
+	}
+	cp.set([]byte{keyUnchecked}, b)
 }
 
 func (n *numbering) load(t tables) error {
+	n.uncheckedFor = map[uint32]uint64{}
 	if err := t.scan([]byte{keyUnchecked}, func(_, value *decoder) error {
-		n.unchecked = value.uint64()
+		for n.unchecked, n.unread = value.uint64(), value.uint64(); value.more(); {
+			tag := value.uint32()
+			n.uncheckedFor[tag] = value.uint64()
+		}
 		return nil
 	}); err != nil {
 		return err
