@@ -63,7 +63,7 @@ func newHost(p *Participant, s *Setup) *Host {
 		table: steps.NewTable(replica, steps.NewHolder[Work]), origin: time.Now(),
 	}
 	h.machine = steps.NewHost(p.machine, p.node, replica, h.handle)
-	h.rooms.Now, h.rooms.RoundTrip = h.now, &h.machine.RoundTrip
+	h.rooms.Now, h.rooms.Queueing = h.now, &h.machine.Queueing
 	h.leaseTimer = time.AfterFunc(protocol.Never, h.expire)
 	return h
 }

@@ -133,6 +133,14 @@ func (o *Outgoing) counted() bool { return o.Request.Kind == Step && o.letIn != 
 // waitsForRoom reports whether a request is still held back by its service's limit or pace.
 func (o *Outgoing) waitsForRoom() bool { return o.callee != nil && o.letIn == protocol.Never }
 
+// waitsSince leaves out a first call's wait for room, since its lease had not begun.
+func (o *Outgoing) waitsSince() protocol.Time {
+	if o.Request.First && o.letIn != protocol.Never {
+		return o.letIn
+	}
+	return o.began
+}
+
 // WaitForRoom is how long a request may wait for room. A try's first step holds no locks while it waits.
 func WaitForRoom(first bool) time.Duration {
 	if first {
@@ -200,6 +208,9 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 		r, err := DecodeReply(response.Body)
 		if err != nil {
 			r = Reply{Failure: &protocol.Why{Cause: protocol.Failed, Service: o.Service, Reason: err.Error()}, Fatal: true}
+		}
+		if r.Failure != nil && o.MaxWait > 0 && now-o.waitsSince() >= o.MaxWait {
+			return // it has used up its lease and is about to time out, which unlike a conflict is not tried again
 		}
 		if o.callee != nil {
 			if o.callee.lostAt = 0; r.Failure != nil && *r.Failure == *WhyNoRoom(o.Service) {
@@ -272,7 +283,7 @@ func (c *Caller) Tick(now protocol.Time) protocol.Time {
 			c.turnAway(o)
 		case o.MaxWait > 0 && o.sent == 0 && now-o.began >= min(o.MaxWait, flow.OutageAfter):
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.NoQuorum}, Fatal: true})
-		case o.MaxWait > 0 && now-o.began >= o.MaxWait:
+		case o.MaxWait > 0 && now-o.waitsSince() >= o.MaxWait:
 			if o.counted() {
 				o.callee.limit.TimedOut(now, o.letIn)
 			}

@@ -24,7 +24,8 @@
 //	messages.go   what is sent, and codec.go its bytes
 //	caller.go     the client's end of a call, which repeats it until it is answered
 //	gate.go       where tries wait under overload
-//	room.go       how much work a service takes from all its clients, and pace.go how one of them holds back
+//	room.go       the work that a service has open for all its clients, and capacity.go how much that may be
+//	pace.go       how a client holds back from a service that has no room
 //	host.go       the service's end
 //	audience.go   the acceptors that take telemetry from either end
 //	holder.go     one store's work, until it is prepared or discarded

@@ -22,7 +22,7 @@ type yard struct {
 
 func newYard() *yard {
 	y := &yard{entered: map[uint64]bool{}}
-	y.Now, y.RoundTrip = func() protocol.Time { return y.now }, new(atomic.Int64)
+	y.Now, y.Queueing = func() protocol.Time { return y.now }, new(atomic.Int64)
 	return y
 }
 
@@ -104,7 +104,7 @@ func TestManyClientsShareAServicesLimit(t *testing.T) {
 // Each of 400 tries a second waits two seconds for its own function, which is no sign of an overload.
 func TestSlowClientsDoNotMakeAServiceSeemFull(t *testing.T) {
 	y := newYard()
-	y.RoundTrip.Store(int64(time.Millisecond))
+	y.Queueing.Store(int64(time.Millisecond))
 	var open []*Place
 	for y.now < 20*time.Second {
 		y.now += time.Second / 400
@@ -117,5 +117,55 @@ func TestSlowClientsDoNotMakeAServiceSeemFull(t *testing.T) {
 			open[0].Leave(true)
 			open = open[1:]
 		}
+	}
+}
+
+// offer has 250 tries come in each second, for 30 s. A try that finds room ends when the function says, or with its lease.
+// It counts, from a given time on, those that were refused, and those that were prepared.
+func (y *yard) offer(from protocol.Time, endsAt func(n int) protocol.Time) (refused, prepared int) {
+	ends := map[protocol.Time][]func(){}
+	for n := 1; y.now < 30*time.Second; n++ {
+		y.now += 4 * time.Millisecond
+		for _, end := range ends[y.now] {
+			end()
+		}
+		place, counts := new(Place), y.now >= from
+		if !y.Take(place, Key{Service: "yard"}, true) {
+			if counts {
+				refused++
+			}
+			continue
+		}
+		leaseEnds := y.now + Lease
+		at := min(endsAt(n), leaseEnds)
+		ends[at] = append(ends[at], func() { place.Leave(at < leaseEnds) })
+		if counts && at < leaseEnds {
+			prepared++
+		}
+	}
+	return refused, prepared
+}
+
+func TestAServiceThatKeepsUpRefusesNothing(t *testing.T) {
+	for name, took := range map[string]func(n int) time.Duration{
+		"a few calls are quick, and the rest slow": func(n int) time.Duration { return max(time.Duration(min(n%50, 1))*time.Second, 4*time.Millisecond) },
+		"twenty calls hang in every four seconds":  func(n int) time.Duration { return max(time.Duration(20-n%1000)*time.Hour, 300*time.Millisecond) },
+	} {
+		y := newYard()
+		if refused, _ := y.offer(0, func(n int) protocol.Time { return y.now + took(n) }); refused > 0 {
+			t.Errorf("%s, and %d were refused", name, refused)
+		}
+	}
+}
+
+// The service does 50 a second, in order, and spends that time even on work whose lease has ended.
+func TestAVerySlowServiceGetsOnlyWhatItCanFinish(t *testing.T) {
+	y, freeAt := newYard(), protocol.Time(0)
+	_, prepared := y.offer(10*time.Second, func(int) protocol.Time {
+		freeAt = min(max(freeAt, y.now)+20*time.Millisecond, y.now+Lease)
+		return freeAt
+	})
+	if prepared < 950 {
+		t.Errorf("of the 1,000 that it could do in the last 20 s, it prepared %d", prepared)
 	}
 }

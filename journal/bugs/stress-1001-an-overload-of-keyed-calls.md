@@ -8,14 +8,14 @@
 
 **Fix.**
 
-- Each replica bounds the work that a service has open, with the same adaptive limit as a coordinator's (`steps/room.go`). Steps, joined calls, reservations and questions about keys all pass it. Time that work spends waiting for its client counts only up to 32 round trips, so slow functions do not look like an overload.
+- Each replica bounds the work that a service has open, to 1,024 and what it prepares in 1.25 s (`steps/room.go` and `capacity.go`). Queues on the way leave only the 1,024. Once work keeps running out of time, it is 32 and about half a second's work. Steps, joined calls, reservations and questions about keys all pass it. Time that work spends waiting for its client counts only as far as the round trips show queues, so slow functions do not look like an overload.
 - A client that is turned away spaces out its new work for that service (`steps/pace.go`), so most of the excess is never sent.
 - A keyed call that was shed does not ask a full service about its key. It returns *unknown*, since only that service could say that the key is free.
 - A try that outlasts its lease under overload is not repeated, since the next would join the same queue.
 - A transaction passes a coordinator's limit for each service at which it has no work yet. A key that was reserved elsewhere used to exempt it.
 
 **Tried.** Without the question about the key, commits still collapsed. With a gate of 16 tries as well, recovery stayed slow.
-The plain limit failed for a store of 50 transactions a second: it took a queue of 128 for a slow service, and rose until the leases ended. Now, once many have ended, it falls to 32 and learns again (`Limit.Distrust`).
+A coordinator's adaptive limit took a queue of 128 at a slow store for a slow handler, and slow handlers for a queue: see [core-3101](core-3101-slow-steps-looked-like-a-queue.md).
 
 **Tests.** `TestManyClientsShareAServicesLimit` and `TestSlowClientsDoNotMakeAServiceSeemFull` (`internal/steps`), `TestAnOverloadOfKeyedCallsIsAnsweredInTime` and `TestJoinedCallsPassTheirServicesLimit` (`keelwrighttest`), and `TestAKeyReservedElsewhereDoesNotPassAServicesLimit` (`acceptor`).
 The search's script was adapted to half the cores, clients and rate, and to time every kind of failure. Each row is one run.
@@ -23,8 +23,8 @@ The search's script was adapted to half the cores, clients and rate, and to time
 | calls | commits a second, late in the burst | slowest failure, s | calls that still waited 2 s after it |
 | --- | --: | --: | --: |
 | with keys, before | 74 | 17.6 | 19,021 |
-| with keys | 1,773 | 3.2 | 17 |
-| in steps | 3,205 | 1.7 | 2 |
+| with keys | 1,612 | 3.3 | 455 |
+| in steps | 2,753 | 2.5 | 5 |
 | without either | 2,022 | 1.3 | 2 |
 
-**Cost.** Under overload a keyed call gets *unknown* where it used to get *refused*, much later. A replica takes a sudden burst of at most 1,024 new tries for each service, and the rest wait. No format changed. An earlier client aborts a try that is turned away, as *busy*.
+**Cost.** Under overload a keyed call gets *unknown* where it used to get *refused*, much later. A replica takes a sudden burst of at most 1,024 new tries for each service, and the rest wait. If it is the store that is overloaded, the first few seconds of the excess time out before any is shed. No format changed. An earlier client aborts a try that is turned away, as *busy*.

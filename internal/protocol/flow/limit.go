@@ -17,7 +17,6 @@ type Limit struct {
 	Pool     // the work in flight
 	Max      int
 	Strict   bool // work is being refused anyway, so queues may take only a third of MaxQueueTime
-	Wary     bool // even a little work in flight has proved to be a queue; see [Limit.Distrust]
 	resting  int
 	unloaded time.Duration // how long an answer takes with no queue
 	cutAt    protocol.Time // a cut shows only in requests made after it, so earlier ones are not timed
@@ -89,7 +88,7 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 	l.learnUnloaded(took)
 	l.answers, l.sum = l.answers+1, l.sum+took
 	if took > l.allowed() {
-		l.late(now, took, min(l.little(), l.Max))
+		l.late(now, took, min(leastWhenLate, l.Max))
 		return
 	}
 	if l.lateSince = 0; now < l.beganAt+max(2*took, minRound) {
@@ -126,7 +125,7 @@ func (l *Limit) learnUnloaded(took time.Duration) {
 			l.unloaded, l.quicker = l.quicker[quickerAnswers/2], l.quicker[:0]
 		}
 		return
-	case l.peak <= l.little() && (l.unloaded == 0 || took > l.allowed()):
+	case l.peak <= leastWhenLate && (l.unloaded == 0 || took > l.allowed()):
 		l.unloaded, l.quicker = took, l.quicker[:0] // with so little in flight, a late answer means that it has become slower
 	}
 	if l.sinceQuicker++; l.sinceQuicker >= quickerAnswers {
@@ -139,18 +138,6 @@ func (l *Limit) TimedOut(now, askedAt protocol.Time) {
 	if askedAt >= l.cutAt {
 		l.late(now, now-askedAt, LeastInFlight)
 	}
-}
-
-// Distrust says that much work has run out of time, so what we took for slow answers was a queue.
-// The limit may then fall further, and learns again how long an answer takes.
-func (l *Limit) Distrust() { l.Wary, l.unloaded = true, 0 }
-
-// little is how much work in flight is taken to make no queue.
-func (l *Limit) little() int {
-	if l.Wary {
-		return LeastInFlight
-	}
-	return leastWhenLate
 }
 
 func (l *Limit) allowed() time.Duration {

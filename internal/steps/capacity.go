@@ -1,0 +1,83 @@
+package steps
+
+import (
+	"math"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
+
+const (
+	// A service may have open what it prepares in usualHorizon, beside restingTries. Under overload the horizon is at least leastHorizon.
+	usualHorizon, leastHorizon = 1250 * time.Millisecond, 2 * flow.MaxQueueTime
+
+	// Work that fails after overrunAfter has run out of time. Each adds overrunWeight to a score, and each piece that is prepared
+	// takes one off. A score of overloadScore shows an overload if they have gone on for overloadAfter. After a stall they come all at once.
+	overrunAfter                 = Lease - 2*flow.MaxQueueTime
+	overrunWeight, overloadScore = 4, 64
+	overloadAfter                = 2 * flow.MaxQueueTime
+)
+
+// A capacity says how much work a service may have open: a fixed amount, and what it gets through in a short time.
+//
+// It is no [flow.Limit], because a slow handler says nothing of a queue: one service may have quick and slow ones. Only
+// queues on the way, and work that keeps running out of time, show an overload.
+type capacity struct {
+	recent   float64 // the work that was done lately, which fades over the horizon
+	recentAt protocol.Time
+	queued   median // how long work waits on the way
+
+	overruns      int // the score
+	overrunsSince protocol.Time
+
+	overloadedAt, refusedAt protocol.Time // the first is 0 unless there is an overload
+	alone                   time.Duration // the longest that work has taken since then, if it found few others
+}
+
+func (c *capacity) limit(now protocol.Time) int {
+	if now >= c.refusedAt+flow.LockTime {
+		c.overloadedAt = 0
+	}
+	fixed := restingTries
+	if c.overloadedAt != 0 {
+		fixed = flow.LeastInFlight
+	}
+	if c.fade(now); time.Duration(c.queued) > flow.MaxQueueTime {
+		return fixed
+	}
+	return fixed + int(c.recent)
+}
+
+func (c *capacity) fade(now protocol.Time) {
+	horizon := usualHorizon
+	if c.overloadedAt != 0 {
+		horizon = max(leastHorizon, c.alone*3/2)
+	}
+	c.recent, c.recentAt = c.recent*math.Exp(float64(c.recentAt-now)/float64(horizon)), now
+}
+
+// An ending is what became of one piece of work.
+type ending struct {
+	began         protocol.Time
+	took, queued  time.Duration // without the time that its client spent, and the part of that on the way
+	prepared, few bool          // it found few others
+}
+
+func (c *capacity) ended(now protocol.Time, e ending) {
+	switch c.fade(now); {
+	case e.began < c.overloadedAt: // it belongs to the backlog
+	case e.prepared:
+		c.recent, c.overruns = c.recent+1, max(c.overruns-1, 0)
+		if c.queued.observe(max(e.queued, time.Millisecond)); e.few {
+			c.alone = max(c.alone, e.took)
+		}
+	case e.took >= overrunAfter:
+		if c.overruns == 0 || now >= c.overrunsSince+2*flow.LockTime {
+			c.overruns, c.overrunsSince = 0, now
+		}
+		if c.overruns += overrunWeight; c.overruns >= overloadScore && now >= c.overrunsSince+overloadAfter {
+			*c = capacity{recentAt: now, overloadedAt: now, refusedAt: now}
+		}
+	}
+}
