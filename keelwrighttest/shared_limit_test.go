@@ -79,7 +79,7 @@ func TestJoinedCallsPassTheirServicesLimit(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		_, call, err := service.Join(ctx, "vessel", keelwright.WorkInfo{Name: [16]byte{byte(n), byte(n >> 8)}, Client: "desk", First: true}, 0)
 		if err == nil {
-			_, _ = call.End(nil) // which leaves the work open
+			defer call.End(nil) // on a slow machine these calls outlast their leases, which lowers the limit
 		}
 		if cancel(); errors.Is(err, keelwright.ErrNoRoom) {
 			return
