@@ -1,0 +1,13 @@
+# core-3105. A group that began on empty volumes admitted no service until its last member started
+
+**Fixed.** The attempt to break the fix of [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md), which caused it, found it.
+
+**How it showed.** With two of three pods up, `Commit` hung.
+
+**Cause.** Every disk of such a group is new, so each waited to meet every member.
+
+**Fix.** A new disk offers names once it has met a majority of whom none has ever met every member. So guard-3103 remains possible in a group that has never been whole, where an emptied disk and a late one look exactly like a new group.
+
+**Test.** A story of `TestOneNameHasOneStore`.
+
+**Cost.** None.
