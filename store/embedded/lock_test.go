@@ -22,6 +22,12 @@ type queue struct {
 func withHolder(t *testing.T, hold func(*Tx) error, f func(q queue)) {
 	db := open(t, vfs.NewMem(), scripted) // outside, so that Pebble keeps the real clock
 	check(t, db.Update(t.Context(), "s", add(100)))
+	// Pebble shares a read among those who want one block, which must not cross the bubble's edge.
+	for built := false; !built; time.Sleep(time.Millisecond) {
+		db.rowFilter.mu.Lock()
+		built = db.rowFilter.complete
+		db.rowFilter.mu.Unlock()
+	}
 	synctest.Test(t, func(t *testing.T) {
 		check(t, prepare(t.Context(), db, 10, hold))
 		f(queue{t, db, map[uint64]chan error{}})
