@@ -12,7 +12,7 @@ import (
 
 // The drain's time is counted in the delays of its reads, which a busy machine cannot add to.
 func TestADrainReportsAHeldPartWithinALeaseThoughItsServerIsSlow(t *testing.T) {
-	const read, delay = "SELECT part FROM keelwright_fence WHERE part >=", 100 * time.Millisecond
+	const read, delay = "SELECT part FROM keelwright_fence WHERE", 100 * time.Millisecond
 	b := newBank(t, onServer(localdb.MariaDB))
 	branch := b.newBranch(t).(sqlBranch)
 	between := must(localdb.NewProxy(branch.server.Address))
