@@ -6,13 +6,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | id | what went wrong | state |
 | --- | --- | --- |
 | [core-1](core-1-a-restored-store-undid-a-saved-commit.md) | One restored store undid a saved commit at the other services | fixed |
-| [core-2](core-2-a-lying-service-changed-a-told-outcome.md) | A lying service changed a told outcome | fixed |
+| [core-2](core-2-a-lying-service-changed-a-told-outcome.md) | A lying service changed a told outcome | partly open |
 | [core-3](core-3-a-store-discarded-a-commit-that-had-expired.md) | A store discarded a committed part once its list had expired | fixed |
 | [core-4](core-4-a-profile-believed-one-acceptor.md) | A profile without `group_size` believed a single acceptor | fixed |
 | [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changed an outcome | fixed |
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
-| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | fixed |
+| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | partly open |
 | [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | open |
 | [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
@@ -473,7 +473,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-1](check-1-a-copy-served-beside-its-original.md) | A copy of a store that was served beside its original took half of the service's work | fixed |
 | [check-2](check-2-mariadb-lists-a-part-that-nobody-began.md) | The MariaDB store listed a part that nobody began | fixed |
 | [check-3](check-3-a-lookup-behind-undecidable-ones.md) | A lookup waited behind thousands that could have no answer | fixed |
-| [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | open |
+| [check-4](check-4-sixteen-credentials-filled-a-listener.md) | Sixteen credentials could keep everybody else from connecting | fixed |
 | [check-5](check-5-more-stranded-parts-than-a-share.md) | A service can be left more transactions than its credential may recover in time | partly open |
 | [check-7](check-7-a-no-for-a-held-part.md) | The audit took a no for final although the store held the part | fixed |
 | [core-91](core-91-an-old-abort-waits-for-a-service.md) | After a replacement, the answer about an earlier abort waits for a service that is down | partly open |
@@ -556,7 +556,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [loose-19](loose-19-a-test-was-fitted-to-the-board.md) | A test of the boards was changed to fit the code | fixed |
 | [open-1](open-1-one-group-admitted-a-store.md) | One group admitted a store for all | fixed |
 | [open-2](open-2-old-marks-displaced-the-latest.md) | A returning acceptor's old marks displaced the latest | fixed |
-| [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | fixed |
+| [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | open |
 | [open-13](open-13-a-lost-part-that-one-acceptor-knows.md) | A store works without a lost part that only an absent acceptor knows | open |
 | [open-14](open-14-a-late-repeat-and-a-plain-store.md) | A late repeat gets an error from a store that keeps no results | open |
 | [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | fixed |
@@ -593,9 +593,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-1005](record-1005-one-group-let-a-backup-work.md) | With two groups, a restored store took work unasked | fixed |
 | [record-1006](record-1006-a-second-word-for-one-loss.md) | A restored service stopped again when a group returned | fixed |
 | [record-1007](record-1007-a-restart-waits-for-every-group.md) | While one group is down, a service that restarts takes no work | open |
-| [record-1008](record-1008-an-update-left-no-mark.md) | A backup that lacked any number of updates was served | fixed |
+| [record-1008](record-1008-an-update-left-no-mark.md) | A backup that lacked any number of updates was served | open |
 | [record-2002](record-2002-a-key-uses-up-a-step.md) | With a key at the same service, `Run` allows only 255 steps | open |
-| [record-2003](record-2003-floors-slow-the-review.md) | Floors that have not risen slow the release of a dead replica's locks | open |
+| [record-2003](record-2003-floors-slow-the-review.md) | Floors that have not risen slow the release of a dead replica's locks | fixed |
 | [record-2004](record-2004-a-neighbour-finished-a-reservation.md) | One service finished another's reservations with its own SQL and settings | fixed |
 | [record-2005](record-2005-two-programs-took-one-key.md) | Two programs in one schema both committed the same key | fixed |
 | [record-2006](record-2006-a-silent-store-delays-a-stop.md) | A stopping `Serve` takes ten seconds if its database is silent and a step is open | open |
@@ -626,7 +626,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [limit-1](limit-1-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
 | [limit-5](limit-5-rows-under-the-wrong-tenant.md) | Joined PostgreSQL work committed rows under the wrong tenant | fixed |
 | [limit-8](limit-8-a-migration-strands-an-abort.md) | A migration of a reservation's table kept an aborted part held | fixed |
-| [limit-10](limit-10-a-handlers-locks-end-early.md) | In MariaDB, a handler's locks could end before the outcome | open |
+| [limit-10](limit-10-a-handlers-locks-end-early.md) | In MariaDB, a handler's locks could end before the outcome | fixed |
 | [limit-22](limit-22-another-shard-key.md) | A changed `WithShardKey` leaves rows in the wrong shard | fixed |
 | [limit-25](limit-25-nothing-is-pruned-while-a-member-is-away.md) | While an odd group's acceptor is away, nothing is pruned | open |
 | [limit-27](limit-27-a-killed-move.md) | A killed `shard add` needs a person | fixed |
@@ -734,7 +734,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-2203](core-2203-a-move-missed-some-foreign-keys.md) | A move changed a row through a foreign key that it did not look for | fixed |
 | [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
 | [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | fixed |
-| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | fixed |
+| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | open |
 | [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | open |
 | [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | fixed |
 | [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | open |
@@ -745,7 +745,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-1018](sql-1018-a-procedure-keeps-an-aborted-parts-locks.md) | In MySQL, an aborted part kept its locks for as long as its procedure ran | fixed |
 | [sql-2106](sql-2106-columns-taken-for-a-shared-lock.md) | A handler that named the columns `mode` and `share` was refused as taking a shared lock | fixed |
 | [user-1006](user-1006-the-guides-backup-cannot-be-restored.md) | The guide's backup of MariaDB did not restore to its pause | fixed |
-| [sql-2205](sql-2205-a-held-part-blocks-a-restore.md) | A dump cannot be loaded into a server that still holds a part | open |
+| [sql-2205](sql-2205-a-held-part-blocks-a-restore.md) | A dump cannot be loaded into a server that still holds a part | fixed |
 | [sql-2206](sql-2206-a-vertical-tab-hid-a-shared-lock.md) | A vertical tab hid `LOCK IN SHARE MODE` | fixed |
 | [record-2201](record-2201-a-service-is-slow-to-return-after-a-crash.md) | After MySQL restarts, its service can be refused as unreachable for over five seconds | open |
 | [sql-2201](sql-2201-one-counter-hid-a-stale-write-to-another.md) | A change to one counter hid a stale write to another | fixed |
@@ -777,3 +777,34 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-3001](ops-3001-a-repair-hid-an-old-shards-loss.md) | A repair emptied the slots of an earlier release's shard, and said nothing | fixed |
 | [record-3001](record-3001-a-decline-at-another-replica.md) | A step committed though another replica declined the next call | fixed |
 | [shard-3901](shard-3901-a-trigger-passed-the-guard-in-a-move.md) | A trigger that a move set off could write another shard's row | fixed |
+| [core-3101](core-3101-slow-steps-looked-like-a-queue.md) | A healthy service with quick and slow steps refused a third of them | fixed |
+| [core-3102](core-3102-one-stall-cut-a-services-limit.md) | One stall, or sixteen hung steps, cut a service's limit for everybody | fixed |
+| [core-3103](core-3103-a-move-gave-an-entry-twice.md) | A move that lost nothing gave a ledger's consumer an entry twice | fixed |
+| [core-3104](core-3104-an-idle-service-vouched-for-the-ledger.md) | One service's check let a restored ledger reuse another's lost indexes | fixed |
+| [core-3105](core-3105-a-new-group-gave-no-name.md) | A group that began on empty volumes admitted no service until its last member started | fixed |
+| [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md) | An emptied disk helped an empty store to a service's name, and a key committed twice | fixed |
+| [lang-3101](lang-3101-a-cancelled-call-with-an-older-agent.md) | With the agent of 9d016a19, a cancelled Python call counted beside its repeat | fixed |
+| [lang-3102](lang-3102-an-older-library-with-the-new-agent.md) | The Python library of 9d016a19, with a newer agent, does not retry a conflict that cancels another call | no bug |
+| [lang-3103](lang-3103-a-request-that-was-turned-away.md) | A request that a framework turned away with 422 was reported as escaped | fixed |
+| [lang-3104](lang-3104-different-calls-were-taken-for-a-repeat.md) | Java took calls for a repeat that differed in their headers, or were both used | fixed |
+| [lang-3105](lang-3105-a-hooks-query-got-gorms-zone.md) | A plain query in one of GORM's hooks read a timestamp in GORM's zone | fixed |
+| [lang-3106](lang-3106-join-around-a-timeout-handler.md) | `Join` around `http.TimeoutHandler` could still commit half a handler | fixed |
+| [lang-3107](lang-3107-the-outside-context-of-run.md) | A function that means to use the `Outside` context of its `Run` now aborts | no bug |
+| [lang-3108](lang-3108-a-change-that-was-made-again.md) | SQLAlchemy refused a retry that had made its change again | fixed |
+| [lang-3109](lang-3109-a-call-that-was-never-sent.md) | A Python call that was cancelled before it was sent ended its transaction's retries | fixed |
+| [lang-3110](lang-3110-a-known-commit-was-withheld.md) | A repeat of a committed key got *unknown* if a check before the handler answered 409 | fixed |
+| [lang-3111](lang-3111-a-drained-stream-met-a-codec.md) | Draining a gRPC stream crashed a caller that has its own codec | fixed |
+| [open-9](open-9-old-disks-in-quick-succession.md) | More than F disks can go back before the group has caught up | partly open |
+| [ops-3002](ops-3002-an-old-repair-left-no-record.md) | A repair deleted the only copy of slots that an earlier release had emptied | fixed |
+| [ops-3003](ops-3003-a-refused-move-left-its-copy.md) | A move that was refused left its copy, and no pause could begin | fixed |
+| [ops-3004](ops-3004-a-shard-kept-locking-its-table.md) | A PostgreSQL shard that lacked `TRIGGER` locked its table every two seconds | fixed |
+| [record-3002](record-3002-a-clock-that-went-back-stopped-the-outbox.md) | The outbox stood still after the database's clock went back | fixed |
+| [sql-3101](sql-3101-a-stopped-standby-stops-the-service.md) | Plain load on a unique index stops MariaDB's standbys, and with them the service | open |
+| [sql-3102](sql-3102-the-outbox-counted-a-stopped-standby.md) | The outbox published an event that a stopped standby had only received | fixed |
+| [sql-3103](sql-3103-a-start-waits-for-a-standby-that-is-behind.md) | A service that restarts keeps a committed part's locks while its standby is behind | open |
+| [sql-3104](sql-3104-a-word-counted-as-unread-code.md) | In MariaDB, the word "execute" in a comment or a string got a step refused | fixed |
+| [sql-3105](sql-3105-a-childs-triggers-kept-the-store-from-opening.md) | After a child table's triggers were enabled again, the store could not open | fixed |
+| [sql-3106](sql-3106-a-reader-kept-the-store-from-opening.md) | After a partition was added, a long reader kept the store from opening | fixed |
+| [sql-3107](sql-3107-two-servers-gave-the-same-tickets.md) | Two servers could give out the same tickets | fixed |
+| [sql-3901](sql-3901-waiting-calls-keep-a-server-slow.md) | Calls that waited for a slow MySQL kept it slow | fixed |
+| [sql-3902](sql-3902-a-slow-survey-looked-like-a-broken-connection.md) | A transaction that waited long for the catalog failed with "driver: bad connection" | fixed |
