@@ -10,6 +10,6 @@
 
 **Fix.** Each library reports the process id from its handshake, which a pooler makes up. The loan is refused before its handler's first statement if that is not the session's.
 
-**Test.** `TestALoanThroughAPoolerIsRefused` (`store/postgres`).
+**Test.** `TestALoanThroughAPoolerIsRefused` (`store/postgres`). In the search's script no ordinary write now fails. It still exits with 1, since it expects those transactions to commit.
 
 **Cost.** A pooler in session mode is refused too, as is any proxy that rewrites that id. An older library reports none, and is not checked.
