@@ -139,6 +139,12 @@ var recoveryBugs = []bug{
 	{"outbid-commit-is-recorded", "A commit that was outbid keeps a part from its abort.", []edit{
 		{protocol, " && raise.Accepted.Less(s.promised) {", " && false {"},
 	}},
+	{"every-restart-opens-a-series", "A crash loop leaves more epochs than the group can close in time.", []edit{
+		{protocol, "mt.opened.Spend(mt.now, seriesRate, 1)", "_ = left"},
+	}},
+	{"commonest-disk-is-named", "An even group's series names a disk that a member has lost.", []edit{
+		{protocol, "mt.ofLatestDisks(i, append(heard, named))", "append(heard, named)"},
+	}},
 	{"one-replica-is-the-witness", "A presumed abort waits for a replica that cannot answer, though another could.", []edit{
 		{protocol, "for i := 0; repeats > 0 && ", "for i := 0; false && "},
 	}},
