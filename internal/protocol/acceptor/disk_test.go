@@ -41,3 +41,25 @@ func TestAnInventedEpochDoesNotPinTheLog(t *testing.T) {
 		t.Errorf("the idle epoch is in memory, or keeps the log from record %d", keepFrom)
 	}
 }
+
+// The series names later incarnations of both peers than those that we last heard from, which therefore look lost in it.
+func TestASeriesIsGivenUpOnlyOnTheWordOfItsLostDisks(t *testing.T) {
+	b := newBench()
+	for m := protocol.Member(1); m < 3; m++ {
+		b.hear(1, m, protocol.Catalog{})
+	}
+	known := protocol.Series{
+		ID:           protocol.SeriesID(protocol.GroupID(1).Acceptor(1))<<48 | 1,
+		Incarnations: []protocol.Incarnation{b.disk.Incarnation(), 11, 13}, Reach: 4,
+	}
+	b.hear(1, 1, protocol.Extend{Series: known})
+	if b.run(); b.ledger.series[known.ID].Unrecoverable {
+		t.Fatal("its epochs are given up for good, though neither peer has spoken of it")
+	}
+	for m := protocol.Member(1); m < 3; m++ {
+		b.hear(1, m, known)
+	}
+	if b.run(); !b.ledger.series[known.ID].Unrecoverable {
+		t.Error("both lost disks have spoken of it, and it is not given up")
+	}
+}
