@@ -10,6 +10,6 @@
 
 We rejected refusing the move while another name is bound to the store. A name stays bound after its service has gone.
 
-**Tests.** `TestAMoveLeavesAnotherServiceInTheSameStoreWorking` and `TestAServiceThatRunsOutlastsItsNeighboursSplit` (`verify/e2e/shards`).
+**Tests.** `TestAMoveLeavesAnotherServiceInTheSameStoreWorking` and `TestAServiceThatRunsOutlastsItsNeighboursSplit` (`verify/e2e/shards`). The search's script declares no sharded table, so it no longer gets as far as a move.
 
 **Cost.** One more read every five seconds in a SQL store. The other service must be upgraded before the move, and if that follows the split within five seconds, its parts abort until then.

@@ -8,6 +8,8 @@
 
 **Fix.** A shard without the receipt says that it cannot tell whether the changes had moved. So does one with the receipt, once a repair has told it that a slot which it gave away was emptied. It then stamps each new part with the number of its moves, and confirms those. Before the repair, `Await` itself reads the tables of the shard's heirs, and fails if one lacks a slot. An heir that does not answer is taken to have its slots.
 
+The search's own script makes a change again after any error of `Await`, without a look at the key's owner, and so still doubles one that was kept. The error differs from that of a loss only in its text.
+
 We rejected keeping each part's slots from the start. That would say exactly what was lost, but a move reads every claim of its slots while they are closed.
 
 **Tests.** `TestAwaitDoesNotConfirmAChangeThatItsNewOwnerHasLost` and `TestAFormerOwnerConfirmsOnlyWhatCannotHaveBeenLostWithItsHeir` (`verify/e2e/shards`).
