@@ -1,6 +1,6 @@
 # shard-1011. After a restore across a move, `Await` misjudges what was lost
 
-**Fixed.** The outside search of the shards found it.
+**Open.** What remains is an `Await` between the restore and the repair, while the restored shard is down or slow to answer; `TestAwaitDoesNotConfirmAChangeWhoseRestoredHeirIsSilent` shows that. To wait for it would make every `Await` need the other shards, and has not been tried. The rest is fixed. The outside search of the shards found it.
 
 **How it showed.** With the source restored, it called a change lost that the new owner had. With the target restored, it confirmed a change that no shard had.
 

@@ -115,3 +115,17 @@ func TestARepairKeepsTheFirstShardsBackupOfASlotThatAnEarlierReleaseMoved(t *tes
 	b.exchange(0, early, 2)
 	b.wantError(b.mover().Repair(b.ctx(), 2), deposit)
 }
+
+// TestAFormerOwnerConfirmsOnlyWhatCannotHaveBeenLostWithItsHeir is the control.
+func TestAwaitDoesNotConfirmAChangeWhoseRestoredHeirIsSilent(t *testing.T) {
+	knownbug.Fails(t, "shard-1011")
+	b := newBank(t, newEmbedded).split(2)
+	c := b.dial("desk")
+	id := must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(customerAt(shard.Slots)+"/moved")) }))
+	b.moveOnce()
+	b.exchange(1, t.TempDir(), 1)
+	check(b.served[1].Close())
+	if _, err := c.Await(b.ctx(), id, service); err == nil {
+		t.Error("Await has confirmed a change that is in no shard")
+	}
+}
