@@ -66,6 +66,8 @@ func (w *stopwatch) endTry(id ID, err error) {
 		t.Outcome, t.Why = protocol.Undecided, protocol.Why{Cause: protocol.Timeout, Reason: e.Err.Error()}
 	case *AbortedError:
 		t.Why = protocol.Why{Cause: protocol.Cause(e.Cause), Service: cmp.Or(e.Service, w.unanswered), Reason: e.Reason}
+	case *EscapedError:
+		t.Why = protocol.Why{Cause: protocol.Failed, Service: e.Service, Reason: e.Reason}
 	case *RefusedError:
 		if e.Cause == CauseBusy && e.Service == "" && t.Retries == 0 && len(t.Services) == 0 {
 			w.conn.NoteNoRoom()
