@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -168,4 +169,25 @@ func TestAVerySlowServiceGetsOnlyWhatItCanFinish(t *testing.T) {
 	if prepared < 950 {
 		t.Errorf("of the 1,000 that it could do in the last 20 s, it prepared %d", prepared)
 	}
+}
+
+// The handler takes a second, and what it depends on stalls once, until the tenth second.
+func TestASlowServiceRefusesNothingFiveSecondsAfterAStall(t *testing.T) {
+	const over = 10 * time.Second
+	play := func(t *testing.T, stall time.Duration) {
+		y := newYard()
+		if refused, _ := y.offer(over+flow.LockTime, func(int) protocol.Time {
+			if ends := y.now + time.Second; ends < over-stall || ends > over {
+				return ends
+			}
+			return over
+		}); refused > 0 {
+			t.Errorf("%d were refused", refused)
+		}
+	}
+	t.Run("control, the stall is short", func(t *testing.T) { play(t, 2*time.Second) })
+	t.Run("it outlasts a lease", func(t *testing.T) {
+		knownbug.Fails(t, "core-3106")
+		play(t, 3500*time.Millisecond)
+	})
 }

@@ -22,5 +22,7 @@ To close a range of epochs in one ballot was rejected, since it changes the mess
 | before | 152 | 252 | 8,006 | 6,423 |
 | after | over 200 | 0 | 101 | 0 |
 
+In ten minutes of the same loop, with 644 restarts, no call failed and the slowest took 98 ms.
+
 **Cost.** After many restarts a group catches up 1.5 s later, and the restarted member coordinates nothing new for as long. A disk that is emptied in such a spell counts as lost for the transactions of up to ten seconds more.
 With thousands of series, floors rise a few seconds later. Each service is still sent the floor of every live series once a second. No format changed.
