@@ -10,6 +10,6 @@
 
 **Rejected.** The participant could leave out the floors that have not risen. But a store looks most carefully below the floors that it was last given, and the word that an epoch is settled rests on that.
 
-**Test.** `TestAReviewTakesNoRoundTripForEachFloor`, in both stores. Before the fix, 500 floors took 4,526 round trips in MariaDB and 1,008 in PostgreSQL.
+**Test.** `TestAReviewTakesNoRoundTripForEachFloor`, in both stores. Before the fix, 500 floors took 4,526 round trips in MariaDB and 1,008 in PostgreSQL. The check's script, in a copy that accepts MariaDB's risk of a crash, now finds the locks freed within 1.2 s.
 
 **Cost.** None was found.

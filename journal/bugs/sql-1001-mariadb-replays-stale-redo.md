@@ -26,6 +26,18 @@ With plain statements and no Keelwright, a kill at such an end did damage 26 tim
 The copies of the source had no release's name on them, and the repository's history could not be had, so the first release with the fault is not certain. That 10.11.9 was the first after June 2024 is from memory.
 Debian's unstable release has 11.8.9 too, and conda-forge's `mariadb` is only the Python driver.
 
+## Kills of the other servers
+
+Eight or twelve callers prepared, committed and aborted parts through the store, with no acceptors. The server was killed at a random moment after 10 to 40 commits, PostgreSQL by its immediate shutdown, and was replaced after 150 kills.
+After each restart the remaining outcomes were applied, and every row was compared with the callers' record.
+
+| server | kills | commits | commits finished only after a restart | kills that did damage |
+| --- | --- | --- | --- | --- |
+| PostgreSQL 15 | 3,027 | 73,629 | 6,750 | 0 |
+| MySQL 8.4.2 | 1,662 | 35,851 | 1,606 | 0 |
+
+The aim was 3,000 each. MySQL's are in addition to the 807 above, and still fall short, since each of its restarts takes some seconds.
+
 ## What was tried
 
 With twelve writers, a pause found a stale end this often.
