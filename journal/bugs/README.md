@@ -663,7 +663,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-1008](shard-1008-a-lost-disk-comes-back.md) | A repair deletes the rows of a disk that comes back after a later move | fixed |
 | [shard-1009](shard-1009-a-transaction-from-before-the-split.md) | A move loses a write whose database transaction began before the split | fixed |
 | [shard-1010](shard-1010-joined-calls-go-to-a-dead-shard.md) | A client's joined calls never reach a slot's new owner while the former is down | fixed |
-| [shard-1011](shard-1011-await-across-a-move-and-a-restore.md) | After a restore across a move, `Await` misjudges what was lost | fixed |
+| [shard-1011](shard-1011-await-across-a-move-and-a-restore.md) | After a restore across a move, `Await` misjudges what was lost | open |
 | [shard-1012](shard-1012-a-refused-split.md) | A refused split changes an embedded store, so that `Update` fails | fixed |
 | [shard-2101](shard-2101-a-foreign-key-reaches-a-row-that-stays.md) | A foreign key's action changes a row whose slot stays | fixed |
 | [shard-2102](shard-2102-the-first-shards-backup-of-an-emptied-slot.md) | A repair deletes the first shard's backup of a slot that was emptied | fixed |
@@ -808,3 +808,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-3107](sql-3107-two-servers-gave-the-same-tickets.md) | Two servers could give out the same tickets | fixed |
 | [sql-3901](sql-3901-waiting-calls-keep-a-server-slow.md) | Calls that waited for a slow MySQL kept it slow | fixed |
 | [sql-3902](sql-3902-a-slow-survey-looked-like-a-broken-connection.md) | A transaction that waited long for the catalog failed with "driver: bad connection" | fixed |
+| [core-3106](core-3106-a-long-stall-is-taken-for-an-overload.md) | After a long stall, a service with slow steps refuses work for ten seconds | open |
