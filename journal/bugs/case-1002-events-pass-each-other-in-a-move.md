@@ -14,4 +14,6 @@ To move the events with their rows was rejected. An event would have to name its
 **Test.** `TestAKeysEventsKeepTheirOrderAcrossAMove` (`verify/e2e/shards`) runs on each database, with a backlog, and with an event that commits while its slot is closed.
 
 **Cost.** A slot is closed for about one more round of the relay. No slot leaves a shard whose relay is over a second behind, or that has a stuck event with a key, whichever slot's it is. The store's user needs `SELECT` on the outbox.
-MariaDB and MySQL hide a table from a user with no privilege on it at all, and the move then does not wait.
+
+MariaDB and MySQL hide a table from a user with no privilege on it at all, so it was thought that such a move would not wait. But the store does not open without `REFERENCES` on every table, which shows the outbox.
+A user who may not read it gets a refusal that names the grant (`TestAMoveIsRefusedIfTheStoresUserMayNotReadTheOutbox`, in `store/mysql`).
