@@ -1,6 +1,6 @@
 # sql-3105. After a child table's triggers were enabled again, the store could not open
 
-**Fixed.** The fix of [open-5](open-5-the-replica-role-passes-guards.md) caused it, and it was never released.
+**Open.** The store now opens, but its claims fail until `Migrate` is called. The fix of [open-5](open-5-the-replica-role-passes-guards.md) caused it, and it was never released.
 
 **Found by** the search that tried to break that fix.
 
@@ -10,6 +10,6 @@
 
 **Fix.** `Open` logs it and goes on, so held parts are finished. Claims in that table still fail until the owner calls `Migrate`, as they do after the same change to the `Unique`'s own table. To let them through was rejected, since an abort could then delete a committed child.
 
-**Test.** `TestAStoreOpensAndFinishesItsPartsThoughAGuardAwaitsMigrate` (`store/postgres/reserve`).
+**Test.** `TestAStoreOpensAndFinishesItsPartsThoughAGuardAwaitsMigrate` (`store/postgres/reserve`). `TestClaimsGoOnAfterAChildsTriggersAreEnabledAgain` shows what remains, and is marked as a known bug.
 
 **Cost.** That wait for `Migrate`.

@@ -6,6 +6,7 @@ import itertools
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
+from unittest import expectedFailure
 
 from shop import ENGINE_URL, Tally
 from sqlalchemy import NullPool, create_engine, event, insert, select, text
@@ -114,6 +115,31 @@ class Engines(Case):
         self.check_aborts(function, "SET LOCAL", kw)
         own = create_engine(ENGINE_URL, poolclass=type("ByTenant", (NullPool,), {"connect": lambda _: None}))
         self.assertRaisesRegex(TypeError, "its own way to connect", keelwright.sqlalchemy.Database, kw, own)
+
+    def note_by_do_connect(self, name: str) -> None:
+        def on_connect(_dialect: object, _record: object, _args: object, parameters: dict[str, Any]) -> None:
+            parameters["options"] = f"-c app.tenant={tenant.get()}"
+
+        def function(tx: Transaction) -> None:
+            tenant.set(name)
+            with self.db.engine(tx).begin() as conn:
+                conn.execute(text("INSERT INTO notes VALUES (current_setting('app.tenant'))"))
+
+        tenant = contextvars.ContextVar("tenant", default="nobody")
+        engine, kw = create_engine(ENGINE_URL, poolclass=NullPool), self.enterContext(keelwright.Keelwright())
+        event.listen(engine, "do_connect", on_connect)
+        self.db = keelwright.sqlalchemy.Database(kw, engine)
+        kw.run(function, read_your_writes=True)
+
+    def test_a_do_connect_listener_that_is_the_same_for_every_caller_works(self) -> None:
+        self.note_by_do_connect("nobody")
+        self.assertEqual(notes(), ["nobody"])
+
+    @expectedFailure  # known bug lang-1004. The test above is its control
+    def test_a_do_connect_listener_that_depends_on_its_caller_is_not_passed_over(self) -> None:
+        with suppress(AbortedError):
+            self.note_by_do_connect("acme")
+        self.assertNotIn("nobody", notes())
 
     def test_any_plain_engine_is_refused_even_if_its_error_is_ignored(self) -> None:
         def escaping(escape: Any) -> Any:
