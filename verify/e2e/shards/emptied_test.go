@@ -2,6 +2,8 @@ package shards
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -118,14 +120,36 @@ func TestARepairKeepsTheFirstShardsBackupOfASlotThatAnEarlierReleaseMoved(t *tes
 
 // TestAFormerOwnerConfirmsOnlyWhatCannotHaveBeenLostWithItsHeir is the control.
 func TestAwaitDoesNotConfirmAChangeWhoseRestoredHeirIsSilent(t *testing.T) {
-	knownbug.Fails(t, "shard-1011")
 	b := newBank(t, newEmbedded).split(2)
 	c := b.dial("desk")
 	id := must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(customerAt(shard.Slots)+"/moved")) }))
 	b.moveOnce()
 	b.exchange(1, t.TempDir(), 1)
 	check(b.served[1].Close())
-	if _, err := c.Await(b.ctx(), id, service); err == nil {
-		t.Error("Await has confirmed a change that is in no shard")
+	if _, err := b.dial("audit").Await(b.briefly(), id, service); err == nil {
+		t.Fatal("Await has confirmed a change that is in no shard")
 	}
+	b.eventually("the client that committed waits for the heir too, once its tables are a second old", func() bool {
+		_, err := c.Await(b.briefly(), id, service)
+		return errors.Is(err, context.DeadlineExceeded) && strings.Contains(err.Error(), shard.Name(service, 1))
+	})
+}
+
+func TestAwaitConfirmsAChangeOnceItsHeirIsBack(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	id := b.deposit(b.dial("desk"), customerAt(shard.Slots)+"/moved").ID
+	b.moveOnce()
+	check(b.served[1].Close())
+	c, ctx, awaited := b.dial("desk"), b.ctx(), make(chan error, 1)
+	go func() {
+		_, err := c.Await(ctx, id, service)
+		awaited <- err
+	}()
+	select {
+	case err := <-awaited:
+		t.Fatalf("Await did not wait, and gave the error %v", err)
+	case <-b.briefly().Done():
+	}
+	b.start(1, b.stores[1])
+	check(<-awaited)
 }
