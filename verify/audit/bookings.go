@@ -247,7 +247,7 @@ func (c *client) report(a *attempt, result keelwright.Result, err error, readabl
 			e.Cause = expired
 		}
 	}
-	if c.record.node == snoop {
+	if c.record.node == snoop || c.record.node == inspector && e.Result == unknown {
 		e.Text = fmt.Sprint(err) // which may not give the id away either
 	} else if c.Habits.Snooped && err == nil && !result.Repeated && c.booking(a.booking).keyAt != "" {
 		c.offerKey(c.usedKeys, a.booking)
