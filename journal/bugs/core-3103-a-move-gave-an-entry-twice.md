@@ -1,6 +1,6 @@
 # core-3103. A move that lost nothing gave a ledger's consumer an entry twice
 
-**Fixed.** The attempt to break the fix of [part-1102](part-1102-updates-before-the-word-reuse-indexes.md), which caused it, found it.
+**Open.** No entry comes twice now, but a second consumer can skip some if the store that moves is a backup. `TestOneConsumersReadingMakesNoOtherSkipAnEntryAfterAMove` (`store/embedded`) shows that. The attempt to break the fix of [part-1102](part-1102-updates-before-the-word-reuse-indexes.md), which caused it, found it.
 
 **How it showed.** A program recorded an entry before it served, and its consumer read that. The store then joined another cluster. The consumer got `ErrLedgerLost`, and the same entry under a new index.
 

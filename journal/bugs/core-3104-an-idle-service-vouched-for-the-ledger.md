@@ -1,6 +1,6 @@
 # core-3104. One service's check let a restored ledger reuse another's lost indexes
 
-**Fixed.** The attempt to break the fix of [part-1102](part-1102-updates-before-the-word-reuse-indexes.md) found it.
+**Open.** The consumer now gets an error once the loss is accepted, but may have trimmed the new entries unread by then. `TestAPositionFromBeforeARestoreTrimsNoNewEntry` (`store/embedded`) shows that. The attempt to break the fix of [part-1102](part-1102-updates-before-the-word-reuse-indexes.md) found it.
 
 **How it showed.** A restored store had two services. The idle one lacked nothing and was served, and a consumer skipped its new entries with no error.
 

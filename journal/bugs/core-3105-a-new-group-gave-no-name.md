@@ -1,6 +1,6 @@
 # core-3105. A group that began on empty volumes admitted no service until its last member started
 
-**Fixed.** The attempt to break the fix of [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md), which caused it, found it.
+**Open.** The hang is fixed, but in a group that has never been whole, an emptied disk can give a name to a second store. `TestAMemberThatForgetsANameGivesItToNoOtherStore` (`internal/protocol`) shows that. The attempt to break the fix of [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md), which caused it, found the hang.
 
 **How it showed.** With two of three pods up, `Commit` hung.
 
@@ -10,4 +10,4 @@
 
 **Test.** A story of `TestOneNameHasOneStore`.
 
-**Cost.** None.
+**Cost.** That case of guard-3103.

@@ -1,6 +1,6 @@
 # guard-3103. An emptied disk helped an empty store to a service's name, and a key committed twice
 
-**Fixed.** The search of the guards found it. It was a recorded limit of [part-1](part-1-two-stores-under-one-name.md).
+**Open.** An emptied disk no longer does this, but one that has silently gone back in time does. `TestAMemberThatForgetsANameGivesItToNoOtherStore` (`internal/protocol`) shows that. The search of the guards found it. It was a recorded limit of [part-1](part-1-two-stores-under-one-name.md).
 
 **How it showed.** A service first started while one acceptor of three was down. A second then lost its disk, and the third went down as the first returned. The service was served from an empty store.
 

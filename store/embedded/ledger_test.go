@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // A consumer that uses the ledger as an outbox trims each entry once it has sent it.
@@ -175,4 +176,43 @@ func TestAServiceThatLacksNothingHidesNoOthersLossFromAConsumer(t *testing.T) {
 	if err := db.TrimLedger(4); !errors.Is(err, ErrLedgerLost) || consume(t, db, 2) != "bc" {
 		t.Errorf("TrimLedger = %v", err)
 	}
+}
+
+// The store is a backup. One consumer had read two entries before the restore, and the other only one.
+func TestOneConsumersReadingMakesNoOtherSkipAnEntryAfterAMove(t *testing.T) {
+	story := func(t *testing.T, reads bool) {
+		db := open(t, servedBackup(t), nil)
+		if record(t, db, "b"); reads {
+			consume(t, db, 2)
+		}
+		verdicts{db}.LossAccepted(yard, 1, true)
+		if err := db.TrimLedger(3); !errors.Is(err, ErrLedgerLost) {
+			t.Errorf("a position from before the restore passes over a new entry, with the error %v", err)
+		}
+	}
+	t.Run("control", func(t *testing.T) { story(t, false) })
+	t.Run("the other reads first", func(t *testing.T) {
+		knownbug.Fails(t, "core-3103")
+		story(t, true)
+	})
+}
+
+func TestAPositionFromBeforeARestoreTrimsNoNewEntry(t *testing.T) {
+	story := func(t *testing.T, idle bool) {
+		db := open(t, servedBackup(t), nil)
+		if idle {
+			verdicts{db}.LacksNothing([]string{"idle"})
+		}
+		record(t, db, "b", "c")
+		_ = db.TrimLedger(4) // which may rightly be refused
+		verdicts{db}.LossAccepted(yard, 1, false)
+		if got := consume(t, db, 2); got != "bc" {
+			t.Errorf("from the end of the backup, the consumer gets %q", got)
+		}
+	}
+	t.Run("control", func(t *testing.T) { story(t, false) })
+	t.Run("another service lacks nothing", func(t *testing.T) {
+		knownbug.Fails(t, "core-3104")
+		story(t, true)
+	})
 }
