@@ -17,6 +17,10 @@ const (
 	overrunAfter                 = Lease - 2*flow.MaxQueueTime
 	overrunWeight, overloadScore = 4, 64
 	overloadAfter                = 2 * flow.MaxQueueTime
+
+	// It was only a stall if nothing was prepared meanwhile, and one in stallShare of the backlog then is, in good time.
+	// In a queue, each would have waited as long as those before it.
+	stallShare = 8
 )
 
 // A capacity says how much work a service may have open: a fixed amount, and what it gets through in a short time.
@@ -30,6 +34,8 @@ type capacity struct {
 
 	overruns      int // the score
 	overrunsSince protocol.Time
+	preparedAt    protocol.Time
+	doubts        int // so much more of the backlog must be prepared in good time to show a stall; 0 if none can
 
 	overloadedAt, refusedAt protocol.Time // the first is 0 unless there is an overload
 	alone                   time.Duration // the longest that work has taken since then, if it found few others
@@ -62,13 +68,19 @@ type ending struct {
 	began         protocol.Time
 	took, queued  time.Duration // without the time that its client spent, and the part of that on the way
 	prepared, few bool          // it found few others
+	others        int           // that are still open
 }
 
 func (c *capacity) ended(now protocol.Time, e ending) {
 	switch c.fade(now); {
 	case e.began < c.overloadedAt: // it belongs to the backlog
+		if c.doubts > 0 && e.prepared && e.took < overrunAfter && e.queued <= flow.MaxQueueTime {
+			if c.doubts--; c.doubts == 0 {
+				c.overloadedAt = 0
+			}
+		}
 	case e.prepared:
-		c.recent, c.overruns = c.recent+1, max(c.overruns-1, 0)
+		c.recent, c.overruns, c.preparedAt = c.recent+1, max(c.overruns-1, 0), now
 		if c.queued.observe(max(e.queued, time.Millisecond)); e.few {
 			c.alone = max(c.alone, e.took)
 		}
@@ -77,7 +89,10 @@ func (c *capacity) ended(now protocol.Time, e ending) {
 			c.overruns, c.overrunsSince = 0, now
 		}
 		if c.overruns += overrunWeight; c.overruns >= overloadScore && now >= c.overrunsSince+overloadAfter {
-			*c = capacity{recentAt: now, overloadedAt: now, refusedAt: now}
+			stalled := c.preparedAt < c.overrunsSince
+			if *c = (capacity{recentAt: now, overloadedAt: now, refusedAt: now}); stalled {
+				c.doubts = max(flow.LeastInFlight, e.others/stallShare)
+			}
 		}
 	}
 }

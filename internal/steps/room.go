@@ -113,7 +113,7 @@ func (p *Place) Leave(prepared bool) {
 	p.update(func(rs *Rooms, now protocol.Time) {
 		queued := min(p.idle, idleRoundTrips*time.Duration(rs.Queueing.Load()))
 		p.room.add(p.client, -1)
-		p.room.ended(now, ending{p.since, now - p.since - p.idle + queued, queued, prepared, p.few})
+		p.room.ended(now, ending{p.since, now - p.since - p.idle + queued, queued, prepared, p.few, p.room.open.Total})
 		p.room = nil
 	})
 }

@@ -186,8 +186,9 @@ func TestASlowServiceRefusesNothingFiveSecondsAfterAStall(t *testing.T) {
 		}
 	}
 	t.Run("control, the stall is short", func(t *testing.T) { play(t, 2*time.Second) })
-	t.Run("it outlasts a lease", func(t *testing.T) {
+	t.Run("it outlasts a lease", func(t *testing.T) { play(t, 3500*time.Millisecond) })
+	t.Run("it outlasts the backlog", func(t *testing.T) {
 		knownbug.Fails(t, "core-3106")
-		play(t, 3500*time.Millisecond)
+		play(t, 5*time.Second)
 	})
 }

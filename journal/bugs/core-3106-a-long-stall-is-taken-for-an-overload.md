@@ -1,11 +1,16 @@
 # core-3106. After a long stall, a service with slow steps refuses work for ten seconds
 
-**Open.** Found by the outside search of [stress-1001's fix](stress-1001-an-overload-of-keyed-calls.md), which caused it. That fix stays, since without it an overload stops nearly all commits. No answer is wrong.
+**Open.** What remains is a stall that also outlasts the work which was open when it was noticed, such as one of five seconds. No answer is wrong. The outside search of [stress-1001's fix](stress-1001-an-overload-of-keyed-calls.md), which caused it, found it. That fix stays, since without it an overload stops nearly all commits.
 
 **How it showed.** A service made 300 steps a second that each took a second, and what its handler depends on stalled for 3.5 s. Then 1,500 to 1,800 later calls failed as *busy*, over 10 to 14 s. At `9d016a19`, 217 did.
 
 **Cause.** Leases went on ending for over half a second, as they do under overload. So the limit fell to 32, and it grows by only about a third in each handler's time (`steps/capacity.go`).
 
-**Not yet tried.** End the overload if most of its backlog is prepared after all. That must not let a mild overload through.
+**Fix.** The overload ends if nothing was prepared while the leases ended, and an eighth of the backlog then is, in good time. In a queue, each would have waited as long as those before it.
+In one run of the search's script, 232 later calls failed, all within 2 s. With a stall of 5 s, 1,104 still did, over 8 s.
 
-**Test.** `TestASlowServiceRefusesNothingFiveSecondsAfterAStall` (`internal/steps`).
+**Tried.** A limit that grew faster while work took no longer than it does alone left 1,409 failures. A quarter of the backlog, in place of an eighth, left 1,604.
+
+**Test.** `TestASlowServiceRefusesNothingFiveSecondsAfterAStall` (`internal/steps`), whose marked case is the longer stall.
+
+**Cost.** If a real overload looks like this, its excess times out for another lease before it is shed.
