@@ -95,3 +95,26 @@ func TestAServiceStopsInTimeThoughItsStoreIsSilent(t *testing.T) {
 		return errors.Join(err, errors.New("that is all"))
 	})
 }
+
+// This has the audit's calls, without its packet loss and its SQL stores, and has yet to be seen to fail.
+func TestEveryFailedRepeatOfACommittedKeyGetsItsCommit(t *testing.T) {
+	knownbug.MayFail(t, "record-3201")
+	cluster := keelwrighttest.New(t)
+	cluster.Serve(openVessel(t), "vessel")
+	client := cluster.Client()
+	run := func(failure error) {
+		result, err := client.Run(patiently(t), func(ctx context.Context) error {
+			_, err := keelwright.Step(ctx, "vessel", nil)
+			return errors.Join(err, failure)
+		}, keelwright.Key("vessel", "order-1"))
+		if err != nil || result.Repeated != (failure != nil) {
+			t.Errorf("Run gave %+v and the error %v", result, err)
+		}
+	}
+	run(nil)
+	var repeats sync.WaitGroup
+	for range 12 {
+		repeats.Go(func() { run(errors.New("it gave up")) })
+	}
+	repeats.Wait()
+}
