@@ -151,6 +151,8 @@ func serveShard(ctx context.Context, s settings, record *recorder) error {
 	options := s.serviceOptions(record)
 	if _, err := os.Stat(splitFile); err == nil && name == shards[0] {
 		options = append(options, keelwright.WithShards(1))
+	} else if name == shards[0] { // the others may have been quicker to start
+		must(os.Setenv("KEELWRIGHT_SHARDED", "never"))
 	}
 	watching, stop := context.WithCancel(context.Background())
 	var watcher sync.WaitGroup
