@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -46,10 +45,8 @@ func (d *Dialect) CallersWhoWantTheSameRowsAllCommit(t *testing.T) {
 				for n := range callers {
 					all.Go(func() {
 						for range each {
-							began := time.Now()
 							err := book(t.Context(), clients[n%processes])
-							for outwaited(err, time.Since(began)) && refusals.Add(1) < callers*each {
-								began = time.Now()
+							for errors.Is(err, keelwright.ErrRefused) && refusals.Add(1) < callers*each { // on a slow machine the queue outlasts a caller's wait
 								err = book(t.Context(), clients[n%processes])
 							}
 							if err != nil {
@@ -65,11 +62,4 @@ func (d *Dialect) CallersWhoWantTheSameRowsAllCommit(t *testing.T) {
 			})
 		}
 	}
-}
-
-// outwaited reports whether a call has failed only because the queue outlasted it, as on a slow machine. The queue is in the
-// client or, between clients, at the row, for which a call's tries together wait over two seconds.
-func outwaited(err error, took time.Duration) bool {
-	aborted, ok := errors.AsType[*keelwright.AbortedError](err)
-	return errors.Is(err, keelwright.ErrRefused) || ok && aborted.Cause == keelwright.CauseConflict && took > 2*time.Second
 }
