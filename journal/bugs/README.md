@@ -631,7 +631,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [limit-25](limit-25-nothing-is-pruned-while-a-member-is-away.md) | While an odd group's acceptor is away, nothing is pruned | open |
 | [limit-27](limit-27-a-killed-move.md) | A killed `shard add` needs a person | fixed |
 | [open-4](open-4-a-part-with-no-origin.md) | An abort of a part that `28b0bb78` made can delete another row after its table is replaced | open |
-| [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passed some of the reservations' guards | fixed |
+| [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passed some of the reservations' guards | open |
 | [open-6](open-6-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
 | [open-7](open-7-old-programs-at-a-split.md) | A program of `28b0bb78` that remains after a split can be answered wrongly | open |
 | [open-11](open-11-a-setting-that-no-text-shows.md) | A setting that no text shows could commit another value than the plain database | fixed |
@@ -663,7 +663,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-1008](shard-1008-a-lost-disk-comes-back.md) | A repair deletes the rows of a disk that comes back after a later move | fixed |
 | [shard-1009](shard-1009-a-transaction-from-before-the-split.md) | A move loses a write whose database transaction began before the split | fixed |
 | [shard-1010](shard-1010-joined-calls-go-to-a-dead-shard.md) | A client's joined calls never reach a slot's new owner while the former is down | fixed |
-| [shard-1011](shard-1011-await-across-a-move-and-a-restore.md) | After a restore across a move, `Await` misjudges what was lost | open |
+| [shard-1011](shard-1011-await-across-a-move-and-a-restore.md) | After a restore across a move, `Await` misjudges what was lost | fixed |
 | [shard-1012](shard-1012-a-refused-split.md) | A refused split changes an embedded store, so that `Update` fails | fixed |
 | [shard-2101](shard-2101-a-foreign-key-reaches-a-row-that-stays.md) | A foreign key's action changes a row whose slot stays | fixed |
 | [shard-2102](shard-2102-the-first-shards-backup-of-an-emptied-slot.md) | A repair deletes the first shard's backup of a slot that was emptied | fixed |
@@ -684,7 +684,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-1001](lang-1001-a-batch-reported-rows-that-were-undone.md) | A JDBC batch reported rows that had been undone | fixed |
 | [lang-1002](lang-1002-a-routes-handle-called-out-of-run.md) | A call through a route's handle outlasted the abort of its `run` | fixed |
 | [lang-1003](lang-1003-a-second-handler-ran-outside.md) | A second wrapped handler of a joined request ran outside the transaction | fixed |
-| [lang-1004](lang-1004-a-pools-listener-missed-its-caller.md) | A pool's listener did not see the handler, so a write went to another tenant | fixed |
+| [lang-1004](lang-1004-a-pools-listener-missed-its-caller.md) | A pool's listener did not see the handler, so a write went to another tenant | open |
 | [lang-1007](lang-1007-values-were-read-late.md) | A joined client of `pg` read a query's values late | fixed |
 | [lang-1008](lang-1008-a-generator-reused-its-row.md) | `executemany` wrote a generator's last row every time | fixed |
 | [lang-1009](lang-1009-hooks-ran-with-no-connection.md) | Spring's hooks ran before the outcome when it had no connection to commit | fixed |
@@ -779,13 +779,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-3901](shard-3901-a-trigger-passed-the-guard-in-a-move.md) | A trigger that a move set off could write another shard's row | fixed |
 | [core-3101](core-3101-slow-steps-looked-like-a-queue.md) | A healthy service with quick and slow steps refused a third of them | fixed |
 | [core-3102](core-3102-one-stall-cut-a-services-limit.md) | One stall, or sixteen hung steps, cut a service's limit for everybody | fixed |
-| [core-3103](core-3103-a-move-gave-an-entry-twice.md) | A move that lost nothing gave a ledger's consumer an entry twice | fixed |
-| [core-3104](core-3104-an-idle-service-vouched-for-the-ledger.md) | One service's check let a restored ledger reuse another's lost indexes | fixed |
-| [core-3105](core-3105-a-new-group-gave-no-name.md) | A group that began on empty volumes admitted no service until its last member started | fixed |
-| [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md) | An emptied disk helped an empty store to a service's name, and a key committed twice | fixed |
+| [core-3103](core-3103-a-move-gave-an-entry-twice.md) | A move that lost nothing gave a ledger's consumer an entry twice | open |
+| [core-3104](core-3104-an-idle-service-vouched-for-the-ledger.md) | One service's check let a restored ledger reuse another's lost indexes | open |
+| [core-3105](core-3105-a-new-group-gave-no-name.md) | A group that began on empty volumes admitted no service until its last member started | open |
+| [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md) | An emptied disk helped an empty store to a service's name, and a key committed twice | open |
 | [lang-3101](lang-3101-a-cancelled-call-with-an-older-agent.md) | With the agent of 9d016a19, a cancelled Python call counted beside its repeat | fixed |
 | [lang-3102](lang-3102-an-older-library-with-the-new-agent.md) | The Python library of 9d016a19, with a newer agent, does not retry a conflict that cancels another call | no bug |
-| [lang-3103](lang-3103-a-request-that-was-turned-away.md) | A request that a framework turned away with 422 was reported as escaped | fixed |
+| [lang-3103](lang-3103-a-request-that-was-turned-away.md) | A request that a framework turned away with 422 was reported as escaped | open |
 | [lang-3104](lang-3104-different-calls-were-taken-for-a-repeat.md) | Java took calls for a repeat that differed in their headers, or were both used | fixed |
 | [lang-3105](lang-3105-a-hooks-query-got-gorms-zone.md) | A plain query in one of GORM's hooks read a timestamp in GORM's zone | fixed |
 | [lang-3106](lang-3106-join-around-a-timeout-handler.md) | `Join` around `http.TimeoutHandler` could still commit half a handler | fixed |
@@ -803,9 +803,11 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-3102](sql-3102-the-outbox-counted-a-stopped-standby.md) | The outbox published an event that a stopped standby had only received | fixed |
 | [sql-3103](sql-3103-a-start-waits-for-a-standby-that-is-behind.md) | A service that restarts keeps a committed part's locks while its standby is behind | open |
 | [sql-3104](sql-3104-a-word-counted-as-unread-code.md) | In MariaDB, the word "execute" in a comment or a string got a step refused | fixed |
-| [sql-3105](sql-3105-a-childs-triggers-kept-the-store-from-opening.md) | After a child table's triggers were enabled again, the store could not open | fixed |
+| [sql-3105](sql-3105-a-childs-triggers-kept-the-store-from-opening.md) | After a child table's triggers were enabled again, the store could not open | open |
 | [sql-3106](sql-3106-a-reader-kept-the-store-from-opening.md) | After a partition was added, a long reader kept the store from opening | fixed |
 | [sql-3107](sql-3107-two-servers-gave-the-same-tickets.md) | Two servers could give out the same tickets | fixed |
 | [sql-3901](sql-3901-waiting-calls-keep-a-server-slow.md) | Calls that waited for a slow MySQL kept it slow | fixed |
 | [sql-3902](sql-3902-a-slow-survey-looked-like-a-broken-connection.md) | A transaction that waited long for the catalog failed with "driver: bad connection" | fixed |
 | [core-3106](core-3106-a-long-stall-is-taken-for-an-overload.md) | After a long stall, a service with slow steps refuses work for ten seconds | open |
+| [record-3201](record-3201-a-repeat-of-a-committed-key-got-unknown.md) | A repeat of a committed key got *unknown* from a healthy cluster | open |
+| [record-3301](record-3301-an-old-handler-hides-an-escape.md) | A handler of `9d016a19` hides that its call escaped | open |
