@@ -17,6 +17,14 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 | the fixes of credentials and commands | guard-2101 to 2107 | 0 | 3 | 4 | 5 |
 | the second fixes of shards and stores | core-2201 to 2204 | 4 | 0 | 0 | 1 |
 | the second fixes of databases | sql-2201 to 2206 | 4 | 2 | 0 | 5 |
+| the core at `909104ce`, with a record of 53,370 calls | record-3001 and 3002 | 1 | 0 | 1 | 0 |
+| the clients and connectors at `909104ce` | lang-3001 to 3008 | 5 | 2 | 1 | 4 |
+| the operator's tools and upgrades at `909104ce` | ops-3001 to 3004 | 2 | 0 | 2 | 3 |
+| the fixes of `replace` and the commands' layouts | guard-3101 to 3103 | 2 | 1 | 0 | 1 |
+| the fixes of calls that escape | lang-3101 to 3111 | 1 | 5 | 5 | 8 |
+| the fixes of standbys and reservations | sql-3101 to 3107 | 2 | 3 | 2 | 5 |
+| the fixes of overload, ledgers and names | core-3101 to 3106 | 2 | 1 | 3 | 5 |
+| the promises at `3c4ae407` and `c668367d` | record-3301 | 1 | 0 | 0 | 0 |
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
