@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import Any
+from unittest import expectedFailure
 from wsgiref.types import StartResponse, WSGIEnvironment
 
 import flask
@@ -178,6 +179,18 @@ class Boundary(Routes):
 
     def test_a_request_that_is_turned_away_before_its_handler_aborts(self) -> None:
         self.check_aborts(get(self.serve_asgi(self.ours(Response(status_code=422)))), "nothing was applied.*422")
+
+    @expectedFailure  # known bug sql-3301
+    def test_a_route_with_no_wrapper_that_writes_and_answers_409_is_not_said_to_have_applied_nothing(self) -> None:
+        def route(_request: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+            execute("INSERT INTO notes VALUES ('fee')")
+            start_response("409 Conflict", [])
+            return []
+
+        with self.assertRaises(keelwright.KeelwrightError) as told:
+            self.kw.run(get(self.serve_wsgi(route)))
+        if isinstance(told.exception, keelwright.AbortedError):
+            self.assertEqual(notes(), [])
 
     def test_a_call_that_is_cancelled_before_it_is_sent_is_not_taken_for_unanswered(self) -> None:
         async def cancel(tx: keelwright.aio.Transaction) -> None:

@@ -8,11 +8,11 @@ from contextlib import suppress
 from typing import Any
 from unittest import expectedFailure
 
-from shop import ENGINE_URL, Tally
-from sqlalchemy import NullPool, create_engine, event, insert, select, text
+from shop import ENGINE_URL, Base, Tally
+from sqlalchemy import ForeignKey, NullPool, create_engine, event, insert, select, text
 from sqlalchemy.exc import IntegrityError
 from sqlalchemy.ext.asyncio import AsyncSession, create_async_engine
-from sqlalchemy.orm import Session
+from sqlalchemy.orm import Mapped, Session, mapped_column, relationship
 from support import Case, execute, notes
 
 import keelwright
@@ -21,6 +21,19 @@ import keelwright.sqlalchemy
 from keelwright import AbortedError, Transaction
 
 NOTE = text("INSERT INTO notes VALUES (:note)")
+
+
+class Order(Base):
+    __tablename__ = "orders"
+    id: Mapped[int] = mapped_column(primary_key=True)
+    lines: Mapped[list["Line"]] = relationship(back_populates="order")
+
+
+class Line(Base):
+    __tablename__ = "lines"
+    what: Mapped[str] = mapped_column(primary_key=True)
+    order_id: Mapped[int] = mapped_column(ForeignKey("orders.id"))
+    order: Mapped[Order] = relationship(back_populates="lines")
 
 
 class Engines(Case):
@@ -224,6 +237,24 @@ class Engines(Case):
         tries = itertools.count()
         self.kw.run(changing_again, read_your_writes=True)
         self.assertEqual(execute("SELECT * FROM tallies ORDER BY 1"), [("charge", 1), ("order", 3)])
+
+    @expectedFailure  # known bug sql-3303
+    def test_a_child_that_a_lost_try_has_rolled_back_is_not_left_out_of_the_next(self) -> None:
+        def function(tx: Transaction) -> None:
+            with Session(self.db.engine(tx)) as session, session.begin():
+                session.add_all([order, Line(order=order, what="fee")])
+                if next(tries) == 0:
+                    raise keelwright.Conflict
+
+        execute("CREATE TABLE orders (id int); CREATE TABLE lines (what text, order_id int)")
+        self.addCleanup(execute, "DROP TABLE orders, lines")
+        with keelwright.outside(), Session(self.engine, expire_on_commit=False) as session, session.begin():
+            session.add(order := Order(id=1, lines=[]))
+        order.lines.append(Line(what="freight"))
+        tries = itertools.count()
+        with suppress(AbortedError):
+            self.kw.run(function, read_your_writes=True)
+            self.assertEqual(execute("SELECT what FROM lines ORDER BY 1"), [("fee",), ("freight",)])
 
     def test_a_session_that_is_left_open_aborts(self) -> None:
         def function(tx: Transaction) -> None:

@@ -292,6 +292,22 @@ class HttpTest {
   }
 
   @Test
+  void aCallThatIsSentAgainWithANewRequestIdCountsOnce() {
+    var gaveUp = new CountDownLatch(1);
+    handler = (request, response) -> gaveUp.await();
+    var request = HttpRequest.newBuilder(server.uri("/"));
+    boolean committed = Cluster.commits(desk, () -> {
+      var first = BILLING.sendAsync(request.setHeader("X-Request-Id", "1").build(), BodyHandlers.discarding());
+      CompletableFuture.allOf(first).completeOnTimeout(null, 1, TimeUnit.MILLISECONDS).join();
+      gaveUp.countDown();
+      BILLING.sendAsync(request.setHeader("X-Request-Id", "2").build(), BodyHandlers.discarding()).join();
+      CompletableFuture.allOf(first).join(); // a call that is still under way would abort the try
+    });
+    var notes = Cluster.takeNotes("billing");
+    Cluster.knownBug("sql-3302", () -> assertEquals(committed ? List.of("charged") : List.of(), notes));
+  }
+
+  @Test
   void aConflictIsTriedAgainThoughAnotherCallWasUnderWay() {
     var arrived = new CountDownLatch(1);
     var first = new AtomicReference<Scope>();
