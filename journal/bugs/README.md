@@ -786,11 +786,11 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-3101](lang-3101-a-cancelled-call-with-an-older-agent.md) | With the agent of 9d016a19, a cancelled Python call counted beside its repeat | fixed |
 | [lang-3102](lang-3102-an-older-library-with-the-new-agent.md) | The Python library of 9d016a19, with a newer agent, does not retry a conflict that cancels another call | no bug |
 | [lang-3103](lang-3103-a-request-that-was-turned-away.md) | A request that a framework turned away with 422 was reported as escaped | open |
-| [lang-3104](lang-3104-different-calls-were-taken-for-a-repeat.md) | Java took calls for a repeat that differed in their headers, or were both used | fixed |
+| [lang-3104](lang-3104-different-calls-were-taken-for-a-repeat.md) | Java took calls for a repeat that differed in their headers, or were both used | open |
 | [lang-3105](lang-3105-a-hooks-query-got-gorms-zone.md) | A plain query in one of GORM's hooks read a timestamp in GORM's zone | fixed |
 | [lang-3106](lang-3106-join-around-a-timeout-handler.md) | `Join` around `http.TimeoutHandler` could still commit half a handler | fixed |
 | [lang-3107](lang-3107-the-outside-context-of-run.md) | A function that means to use the `Outside` context of its `Run` now aborts | no bug |
-| [lang-3108](lang-3108-a-change-that-was-made-again.md) | SQLAlchemy refused a retry that had made its change again | fixed |
+| [lang-3108](lang-3108-a-change-that-was-made-again.md) | SQLAlchemy refused a retry that had made its change again | open |
 | [lang-3109](lang-3109-a-call-that-was-never-sent.md) | A Python call that was cancelled before it was sent ended its transaction's retries | fixed |
 | [lang-3110](lang-3110-a-known-commit-was-withheld.md) | A repeat of a committed key got *unknown* if a check before the handler answered 409 | fixed |
 | [lang-3111](lang-3111-a-drained-stream-met-a-codec.md) | Draining a gRPC stream crashed a caller that has its own codec | fixed |
@@ -811,3 +811,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-3106](core-3106-a-long-stall-is-taken-for-an-overload.md) | After a long stall, a service with slow steps refuses work for ten seconds | open |
 | [record-3201](record-3201-a-repeat-of-a-committed-key-got-unknown.md) | A repeat of a committed key got *unknown* from a healthy cluster | open |
 | [record-3301](record-3301-an-old-handler-hides-an-escape.md) | A handler of `9d016a19` hides that its call escaped | open |
+| [sql-3301](sql-3301-a-route-wrote-and-answered-409.md) | A route with no wrapper writes and answers 409, and its caller is told that nothing was applied | fixed |
+| [sql-3302](sql-3302-a-resent-call-counts-twice-again.md) | In Java, a call that is sent again after a timeout on `allOf` can still count twice | fixed |
+| [sql-3303](sql-3303-a-retry-leaves-out-a-child.md) | In SQLAlchemy, a retry commits without a child that was added before `run` | fixed |
+| [sql-3304](sql-3304-a-relay-cannot-see-the-stores-tickets.md) | A relay whose user cannot see `keelwright_flush` publishes what the standby has not applied | open |
+| [sql-3305](sql-3305-maintenance-of-claims-fails-joined-calls.md) | Every joined call aborts while maintenance locks `keelwright_claim` | open |

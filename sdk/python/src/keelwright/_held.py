@@ -78,9 +78,7 @@ class Admitted:
         """Adds the receipts, which are in the reply to the end. A route that did not join gets none."""
         if self._joined:
             return response.add_headers(ended, self._request.partition(" ")[0])
-        # With any other status, a route that has no wrapper may have done its work.
-        turned_away = [(REFUSAL_HEADER, "unjoined")] if 400 <= response.status < 500 and response.status != 408 else []
-        return Response(response.status if response.status >= 400 else 500, [_TEXT, *turned_away], [f"{self._scope.failure}\n".encode()]).add_headers({})
+        return Response(response.status if response.status >= 400 else 500, [_TEXT], [f"{self._scope.failure}\n".encode()]).add_headers({})
 
 
 def refused(reply: Message) -> Response:

@@ -134,27 +134,13 @@ def _refuse_unless_joined(conn: Any, *_: object) -> None:
 
 
 _written_in: WeakKeyDictionary[Any, Scope] = WeakKeyDictionary()  # for each joined session, and for the state of each object that one has flushed
-_changed_in: WeakKeyDictionary[Any, tuple[Scope, set[str]]] = WeakKeyDictionary()  # for the state of each object that came with changed attributes
 
 
 @event.listens_for(Session, "after_begin")
 def _note_session(session: Session, _transaction: object, conn: Any) -> None:
     if isinstance(guest := conn.connection.driver_connection, Guest):
-        _written_in[session] = guest._scope
-        for changed in session.dirty:
-            _note_changes(inspect(changed), guest._scope)
-
-
-def _note_changes(state: Any, scope: Scope) -> None:
-    _changed_in[state] = scope, set(state.committed_state)
-
-
-def _try_that_lost(state: Any) -> Scope | None:
-    """Returns a lost try that has flushed an object, or whose rollback has dropped a change that has not been made again."""
-    if (scope := _written_in.get(state)) and scope.lost:
-        return scope
-    scope, attributes = _changed_in.get(state, (None, set()))
-    return scope if scope and scope.lost and not attributes <= set(state.committed_state) else None
+        for written in session, *map(inspect, session.dirty):
+            _written_in[written] = guest._scope
 
 
 @event.listens_for(Session, "after_flush")
@@ -168,14 +154,14 @@ def _note_flushed(session: Session, _context: object) -> None:
 def _refuse_lost(_session: Session, added: Any) -> None:
     """SQLAlchemy saw its own commit succeed, and never hears of an abort. It would take the object for stored, and send nothing."""
     state = inspect(added)
-    if state.key and (scope := _try_that_lost(state)):
+    if state.key and (scope := _written_in.get(state)) and scope.lost:
         error = UsageError(
-            f"this {type(added).__name__} was given to a try that may not have committed, and SQLAlchemy would not save it again: "
+            f"this {type(added).__name__} was saved by a try that may not have committed, and SQLAlchemy would not save it again: "
             "make it or load it inside the function of run, which may be called more than once"
         )
         raise (current.get() or scope).fail(error)
     if state.key and state.modified and (scope := current.get()):  # a rollback drops its changes, even if they were never flushed
-        _note_changes(state, scope)
+        _written_in[state] = scope
 
 
 @asynccontextmanager

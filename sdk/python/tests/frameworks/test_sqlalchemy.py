@@ -230,15 +230,22 @@ class Engines(Case):
         self.check_aborts(function, "inside the function")
         self.assertEqual(execute("SELECT * FROM tallies"), [("order", 1)])
 
-        def changing_again(tx: Transaction) -> None:
+    @expectedFailure  # known bug lang-3108
+    def test_a_change_that_each_try_makes_again_commits(self) -> None:
+        def function(tx: Transaction) -> None:
             changed.n = 3
-            function(tx)
+            with Session(self.db.engine(tx)) as session, session.begin():
+                session.add(changed)
+                if next(tries) == 0:
+                    raise keelwright.Conflict
 
+        execute("INSERT INTO tallies VALUES ('order', 1)")
+        with keelwright.outside(), Session(self.engine) as session:
+            changed = session.get_one(Tally, "order")
         tries = itertools.count()
-        self.kw.run(changing_again, read_your_writes=True)
-        self.assertEqual(execute("SELECT * FROM tallies ORDER BY 1"), [("charge", 1), ("order", 3)])
+        self.kw.run(function, read_your_writes=True)
+        self.assertEqual(execute("SELECT * FROM tallies"), [("order", 3)])
 
-    @expectedFailure  # known bug sql-3303
     def test_a_child_that_a_lost_try_has_rolled_back_is_not_left_out_of_the_next(self) -> None:
         def function(tx: Transaction) -> None:
             with Session(self.db.engine(tx)) as session, session.begin():

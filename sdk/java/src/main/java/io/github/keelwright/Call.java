@@ -4,8 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
-import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
@@ -41,8 +39,8 @@ final class Call {
   }
 
   /** Notes what the call asks for, once its body is known. */
-  void describe(String method, URI uri, Map<String, List<String>> headers, byte[] body) {
-    scope.sent.add(this, service, method, uri, headers, body);
+  void describe(String method, URI uri, byte[] body) {
+    scope.sent.add(this, service, method, uri, body);
   }
 
   /** Returns where the next try goes, which for a service with shards the agent may say. */

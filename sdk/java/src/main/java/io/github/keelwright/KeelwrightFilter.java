@@ -93,9 +93,6 @@ public final class KeelwrightFilter extends HttpFilter {
       replace(response, status, ended, declined ? KeelwrightException.worded(failure).path("reason").asText() : arrival.explanation() + "\n");
     } else {
       setHeaders(response, ended);
-      if (arrival.scope() == null && status >= HttpServletResponse.SC_BAD_REQUEST && !HeldResponse.isServerError(status)) {
-        response.setHeader(Call.REFUSAL, "unjoined"); // it was turned away before its handler
-      }
       held.release();
     }
   }

@@ -2,7 +2,6 @@ package io.github.keelwright;
 
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,12 +12,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * So a call whose future nobody has joined may have been given up, and the same request beside it may be its repeat.
  */
 final class SentCalls {
-  private record Sent(String service, String method, URI uri, Map<String, List<String>> headers, ByteBuffer body) {}
+  private record Sent(String service, String method, URI uri, ByteBuffer body) {}
 
   private final Map<Sent, Queue<Call>> calls = new ConcurrentHashMap<>();
 
-  void add(Call call, String service, String method, URI uri, Map<String, List<String>> headers, byte[] body) {
-    calls.computeIfAbsent(new Sent(service, method, uri, Map.copyOf(headers), ByteBuffer.wrap(body)), sent -> new ConcurrentLinkedQueue<>()).add(call);
+  void add(Call call, String service, String method, URI uri, byte[] body) {
+    calls.computeIfAbsent(new Sent(service, method, uri, ByteBuffer.wrap(body)), sent -> new ConcurrentLinkedQueue<>()).add(call);
   }
 
   /** Fails the scope if a request may count twice where it was meant once. */

@@ -210,7 +210,7 @@ class BoundaryTest {
   @Test
   void aRequestThatAFilterTurnsAwayAborts() {
     filter = (in, out, chain) -> ((jakarta.servlet.http.HttpServletResponse) out).sendError(401);
-    abortsSaying("nothing was applied");
+    Cluster.knownBug("lang-3103", () -> abortsSaying("nothing was applied"));
   }
 
   @Test

@@ -272,10 +272,17 @@ class HttpTest {
     assertTrue(Cluster.commits(desk, () -> { // a control, in which both are meant
       var first = BILLING.sendAsync(get("/"), BodyHandlers.discarding()).thenApply(HttpResponse::statusCode);
       BILLING.sendAsync(get("/"), BodyHandlers.discarding()).join();
+      first.join();
+    }));
+    assertEquals(List.of("charged", "charged"), Cluster.takeNotes("billing"));
+
+    Cluster.commits(desk, () -> {
+      var first = BILLING.sendAsync(get("/"), BodyHandlers.discarding());
       first.thenCombine(BILLING.sendAsync(get("/"), BodyHandlers.discarding()), (one, other) -> one).join();
       CompletableFuture.allOf(BILLING.sendAsync(HttpRequest.newBuilder(server.uri("/")).header("X-Account", "2").build(), BodyHandlers.discarding())).join();
-    }));
-    assertEquals(4, Cluster.takeNotes("billing").size());
+    });
+    var meant = Cluster.takeNotes("billing");
+    Cluster.knownBug("lang-3104", () -> assertEquals(3, meant.size()));
   }
 
   @Test
@@ -304,7 +311,7 @@ class HttpTest {
       CompletableFuture.allOf(first).join(); // a call that is still under way would abort the try
     });
     var notes = Cluster.takeNotes("billing");
-    Cluster.knownBug("sql-3302", () -> assertEquals(committed ? List.of("charged") : List.of(), notes));
+    assertEquals(committed ? List.of("charged") : List.of(), notes);
   }
 
   @Test
