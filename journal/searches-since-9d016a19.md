@@ -25,16 +25,18 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 | the fixes of standbys and reservations | sql-3101 to 3107 | 2 | 3 | 2 | 5 |
 | the fixes of overload, ledgers and names | core-3101 to 3106 | 2 | 1 | 3 | 5 |
 | the promises at `3c4ae407` and `c668367d` | record-3301 | 1 | 0 | 0 | 0 |
+| the second fixes of joined work and the outbox | sql-3301 to 3305 | 4 | 0 | 1 | 4 |
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
 Leads that nobody has followed:
 
-- Two MySQL users that start together may drop each other's triggers.
+- Two MySQL users that start together may drop each other's triggers. No move in MySQL was seen to finish after a failover, on overloaded cores.
 - A proxy may hide a restart of a service that keeps its own records from its agent.
-- Services and clients may keep a revoked acceptor's layout, as the commands do (guard-2106).
-- A SQLAlchemy listener with `named=True` may choose a tenant unseen.
-- MySQL twice held locks for 33 s at `9d016a19`, and once for 9.5 s since, each time short of CPU. [sql-3901](bugs/sql-3901-waiting-calls-keep-a-server-slow.md) is a likely cause.
+- A counter that is NULL may fail every stated difference, and a referring table's column named `u` may make a guard's query ambiguous.
+- Java may refuse pgjdbc's own pool, and TypeScript an `acquire` listener that sets each client up only once.
+- Another service's overload may turn a keyed conflict into *unknown*.
+- One load of the libraries said once that its events differed, and another (seed 3301) had three calls fail after its faults had ended. Neither recurred or was traced.
 - On a starved machine, `verify/e2e/shards` once found a service not connected, and once no majority. Neither was traced.
 
 ## The promises, checked again
@@ -46,6 +48,10 @@ That check did not reach joined calls, the libraries, the outbox, upgrades, bad 
 
 1,500 fresh seeds of the simulator, from 7300000, passed after the changes to the protocol.
 
+Somebody else did it again at `3c4ae407` and `c668367d`, with 36,356 calls, 104,189 events and seven of the audit's scenarios, in runs of about a minute. That had all five stores, joined calls behind HAProxy and nginx, the libraries, failovers, shards, restores and bad disks. It found only record-3301.
+It did not reach moves and restores in MariaDB and MySQL, real brokers, changes of acceptors, jumping clocks or the promises of security.
+Earlier, on crowded cores, two of the audit's joined scenarios and `mysql-failover` failed, and nobody traced them.
+
 ## Checks that changed
 
 Somebody else read each change to an existing test, apart from the last few: one case of `TestJoinedStatements` that now expects an abort, and how many tests run at once. Most were as strict, and the simulator's and two planted bugs were tightened again after that reading. These remain looser than at `9d016a19`:
@@ -54,6 +60,16 @@ Somebody else read each change to an existing test, apart from the last few: one
 - The limits on a joined vote's round trips and reads of the catalog allow for limit-5's fix, and the test of built SQL accepts its refusal.
 - The audit's repair of a restored SQL shard gives `--discard`, after it has seen the refusal.
 - The lab's bookings that share a key differ, so it answers `ErrKeyReused` by fetching the first result. It would not notice a false one.
+
+Readers of the later changes found these, and did not read them all:
+
+- A joined call may cost a round trip and two statements more, for limit-15, and that test's server flushes less often by itself.
+- The conformance suite accepts either answer to a proposal below the promise (core-181).
+- open-21's test wants *unknown* with its cause, and has no control. That of `pending` has lost its limit of eight seconds.
+- The successor of sql-8's test allows a refused vote. A Python pool with its own `getconn` is now expected to be refused.
+
+A queue for one row was also allowed to end in conflicts, after it had failed under load. We undid that, and the test now runs by itself.
+One case of `TestJoinedStatements` failed once for a lock conflict, probably with its own aborted try. It now returns that to `Run`, and nobody else has read that change.
 
 ## Tests that failed on a crowded machine
 
@@ -79,4 +95,19 @@ Every run is shown, in order. No booking failed, and no promise was broken.
 
 CPU has not moved. The host was busy, and the waits mostly follow it, but `harborline`'s p99 was higher in each pair. In an earlier set on a quiet host, at `6b61b58a`, which has most of the protocol's changes, it was 18.7, 19.6 and 18.1 ms against 19.1, 17.8 and 17.9.
 
-In single runs, a reservation's claim took about 30% more of the server's CPU, and a `Custom` 20%. The shards' triggers and digests, the libraries' guards and the changes for MariaDB and MySQL have not been timed.
+We repeated that at `4ebf8f70`, on a quiet host. No booking failed.
+
+| commit | `harborline` p99, ms | its CPU, µs a booking | `databases` p99, ms | its CPU, µs a booking |
+| --- | --: | --: | --: | --: |
+| `9d016a19` | 15.4 | 802 | 27.5 | 2,414 |
+| `4ebf8f70` | 16.7 | 816 | 29.9 | 2,376 |
+| `9d016a19` | 16.2 | 805 | 24.6 | 2,426 |
+| `4ebf8f70` | 15.7 | 813 | 23.3 | 2,491 |
+| `9d016a19` | 14.4 | 802 | 26.8 | 2,390 |
+| `4ebf8f70` | 16.9 | 813 | 31.0 | 2,382 |
+
+So `harborline` takes about 1% more CPU, and the medians of the p99s are 1 and 3 ms higher.
+A set just before it, at `3c4ae407`, waited up to 143 s a run for its host. There `9d016a19`'s `harborline` had p99s of 150 to 570 ms, and failed bookings only in its warm-up, 119,678 of them. The new one failed 28,742, 793 and none, with waits of 143, 132 and 28 s.
+Neither scenario has joined calls or a standby. Each joined call at a SQL store now makes one more write, and with a MariaDB or MySQL standby a part takes up to twice as long.
+
+In single runs, a reservation's claim took about 30% more of the server's CPU, and a `Custom` 20%. The shards' triggers and digests, the libraries' guards and the other changes for MariaDB and MySQL have not been timed.
