@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/transport"
 )
 
 // This package's tests look every name up in memory. A name such as 21.test has the addresses 127.0.0.2 and 127.0.0.1.
@@ -47,10 +49,22 @@ func TestEachAddressOfANameIsTried(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			patience := time.Minute
 			if host == "21.test." {
-				knownbug.Fails(t, "outside-1010")
 				patience = 5 * time.Second // in which locks must be released
 			}
 			mustConnectTo(t, patience, func(_ *Node, acceptor *net.UDPAddr) string { return fmt.Sprint(host, ":", acceptor.Port) })
 		})
 	}
+}
+
+func TestAnAddressAtWhichAStrangerAnswersIsPassedOver(t *testing.T) {
+	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
+	stranger := New(transport.Config{TLS: must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"})).TLS(), Listen: true})
+	stranger.Attach(lobby{connected: func() {}})
+	listener := must(stranger.Run(t.Context(), "127.0.0.1:0", nil, stranger.Step))
+	defer listener.Close()
+	mustConnect(t, func(client *Node, acceptor *net.UDPAddr) {
+		client.resolve = func(context.Context, string) ([]netip.AddrPort, error) {
+			return []netip.AddrPort{unmap(listener.Addr()), unmap(acceptor.AddrPort())}, nil
+		}
+	})
 }

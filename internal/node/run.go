@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -90,17 +92,18 @@ func (n *Node) dialHost(ctx context.Context, loop *transport.Loop, to config.Acc
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var call transport.Call // touched only in turns
+	var called []netip.AddrPort
 	go func() {
 		for warned := false; ; {
-			addr, err := n.resolve("udp", to.Address)
+			found, err := n.resolve(ctx, to.Address)
 			if err == nil {
 				loop.Do(func(time.Duration) {
-					if found := unmap(addr.AddrPort()); ctx.Err() == nil && !call.Connected() && found != call.Addr() {
+					if ctx.Err() == nil && !call.Connected() && !slices.Equal(found, called) {
 						call.HangUp()
-						call = n.Endpoint.Dial(found, name)
+						call, called = n.Endpoint.Dial(found[0], name, found[1:]...), found
 					}
 				})
-			} else if !warned {
+			} else if !warned && ctx.Err() == nil {
 				warned = true
 				n.logger.Warn("cannot resolve an acceptor's address yet", "address", to.Address, "err", err)
 			}
@@ -113,6 +116,24 @@ func (n *Node) dialHost(ctx context.Context, loop *transport.Loop, to config.Acc
 		cancel()
 		call.HangUp()
 	}
+}
+
+// resolve returns at least one address. They are sorted, since a name server may shuffle them.
+func resolve(ctx context.Context, address string) (found []netip.AddrPort, err error) {
+	host, service, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for _, ip := range ips {
+		found = append(found, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
+	}
+	slices.SortFunc(found, netip.AddrPort.Compare)
+	return slices.Compact(found), err
 }
 
 // await tests a condition in a turn now and then. It returns true when that holds, and false when

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,21 +61,21 @@ func mustConnectTo(t *testing.T, patience time.Duration, address func(client *No
 func TestANameThatDoesNotAnswerIsResolvedAgain(t *testing.T) {
 	mustConnect(t, func(client *Node, acceptor *net.UDPAddr) {
 		var lookups atomic.Int32
-		client.resolve = func(_, _ string) (*net.UDPAddr, error) {
+		client.resolve = func(context.Context, string) ([]netip.AddrPort, error) {
 			switch lookups.Add(1) {
 			case 1:
 				return nil, errors.New("no such host")
 			case 2:
-				return &net.UDPAddr{IP: acceptor.IP, Port: 1}, nil
+				return []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")}, nil
 			}
-			return acceptor, nil
+			return []netip.AddrPort{unmap(acceptor.AddrPort())}, nil
 		}
 	})
 }
 
 func TestNewSeedsAreTakenWhenNoneAnswers(t *testing.T) {
 	mustConnect(t, func(client *Node, acceptor *net.UDPAddr) {
-		client.resolve = func(_, _ string) (*net.UDPAddr, error) { return nil, errors.New("no such host") }
+		client.resolve = func(context.Context, string) ([]netip.AddrPort, error) { return nil, errors.New("no such host") }
 		client.Reseed = func() ([]config.Acceptor, error) { return []config.Acceptor{{Address: acceptor.String()}}, nil }
 	})
 }

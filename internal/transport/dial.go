@@ -18,8 +18,9 @@ var (
 // A dial keeps one session to one listener. It is connected, or has an attempt
 // under way, or waits to begin one. While it renews its session it does two of those at once.
 type dial struct {
-	e          *Endpoint
-	addr       netip.AddrPort
+	e    *Endpoint
+	addr netip.AddrPort // the one that last answered
+	addresses
 	serverName string
 
 	session    *session // nil unless connected
@@ -38,14 +39,6 @@ type dial struct {
 
 // A Call is a dial, as its owner holds it. The zero Call is one that has been hung up.
 type Call struct{ d *dial }
-
-// Addr is where the call goes.
-func (c Call) Addr() netip.AddrPort {
-	if c.d == nil {
-		return netip.AddrPort{}
-	}
-	return c.d.addr
-}
 
 // Connected reports whether the call has a session now.
 func (c Call) Connected() bool { return c.d != nil && c.d.session != nil }
@@ -144,7 +137,7 @@ func (d *dial) receive(now time.Duration, from netip.AddrPort, k kind, body, pac
 		return told
 	case k != x.expects || len(body) < cookieSize:
 		return false
-	case k == kindCookie && d.takesCookie(now, from) && !d.lingers(now):
+	case k == kindCookie && d.chooses(now, Plain(from)) && d.takesCookie(now, from) && !d.lingers(now):
 		x.cookie, x.began = cookie(body), now
 		x.handshake = d.e.cfg.Handshaker.Dial(d.serverName)
 		d.step(now, nil, kindReply)
@@ -183,7 +176,7 @@ func (d *dial) confirm(now time.Duration, packet []byte) bool {
 	}
 	d.abandon()
 	d.noteSession(addr)
-	d.mayLinger, d.crowded = false, false
+	d.mayLinger, d.crowded, d.shunned = false, false, nil
 	s, old := newSession(d.e, now, id, addr, keys), d.session
 	s.dial, s.began, d.session, d.failures, d.renewing = d, began, s, 0, false
 	if d.e.establish(now, s, keys.Peer); old != nil {
@@ -194,6 +187,7 @@ func (d *dial) confirm(now time.Duration, packet []byte) bool {
 
 func (d *dial) fail(now time.Duration, err error) {
 	d.e.stats.HandshakeFailures++
+	d.shun()
 	if d.abandon(); d.served() {
 		d.retryAt = now + handshakeTimeout
 		return
@@ -208,6 +202,7 @@ func (d *dial) fail(now time.Duration, err error) {
 func (d *dial) sessionEnded(now time.Duration) {
 	d.urgent, d.mayLinger, d.retryAt = true, true, now+minRedialGap
 	d.noteRefusal(now, d.session.refusal)
+	d.fullKnocks = d.fullKnocks || d.session.over == errBlocked
 	// The next handshake then repeats itself slowly: a listener can tell nobody to wait until it has read their repeats.
 	d.crowded, d.hadSession, d.session = d.session.inCrowd(), true, nil
 }

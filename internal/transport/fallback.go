@@ -56,7 +56,9 @@ func (d *dial) knock(now time.Duration) {
 	if d.fullKnocks && d.e.streams != nil {
 		padding = len(knockPadding)
 	}
-	d.e.sendControl(d.addr, kindKnock, x.id, x.cookie[:], knockPadding[:padding])
+	for _, addr := range d.addrs {
+		d.e.sendControl(addr, kindKnock, x.id, x.cookie[:], knockPadding[:padding])
+	}
 	if d.e.streams == nil || d.served() {
 		return
 	}
@@ -66,7 +68,9 @@ func (d *dial) knock(now time.Duration) {
 	}
 	if d.tcpLead > 0 || now >= max(x.began+alone, x.turnAt+alone, d.tcpKnockAt) {
 		d.tcpKnocked, d.tcpKnockAt = true, now+slowKnockGap
-		d.e.sendControl(tcpAddr(d.addr), kindKnock, x.id, x.cookie[:])
+		for _, addr := range d.addrs {
+			d.e.sendControl(tcpAddr(addr), kindKnock, x.id, x.cookie[:])
+		}
 	}
 	if now-max(x.began, d.retryAt) >= warnAfter && !d.warned && d.session == nil {
 		d.warned = true

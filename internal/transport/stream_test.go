@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -252,9 +251,6 @@ func TestADialerMovesToTCPWhenLargePacketsStopPassing(t *testing.T) {
 	t.Parallel()
 	for name, rule := range map[string]func(transport.Packet) bool{"control, all stop": allUDP, "small ones go on": largeUDP} {
 		t.Run(name, func(t *testing.T) {
-			if !strings.HasPrefix(name, "control") {
-				knownbug.MayFail(t, "core-1005")
-			}
 			s := newSite(t, nothing)
 			client, peer, _ := s.connect()
 			for client.overTCP(peer) {
