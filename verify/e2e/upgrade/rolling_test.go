@@ -34,7 +34,12 @@ func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 
 func TestARunningClusterOfTheLatestReleaseUpgradesAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	upgradeInBothOrders(t, compile(t, checkOut(t, latestRelease, appPackage), "latest"), compile(t, root, "current"), func(*book, build) {})
+	source := checkOut(t, latestRelease, appPackage)
+	t.Run("an old handler hides no escaped call", func(t *testing.T) {
+		t.Parallel()
+		checkEscapes(t, source)
+	})
+	upgradeInBothOrders(t, compile(t, source, "latest"), compile(t, root, "current"), func(*book, build) {})
 }
 
 // upgradeInBothOrders has each build of an acceptor, a client and a replica meet both builds of the others.
