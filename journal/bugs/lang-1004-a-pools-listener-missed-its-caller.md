@@ -1,6 +1,6 @@
 # lang-1004. A pool's listener did not see the handler, so a write went to another tenant
 
-**Open.** It is fixed but for one case in SQLAlchemy, which is described last. The outside search of the libraries found it. SQLAlchemy's `checkout` listener chose the schema, and a joined write landed in that of the last request.
+**Fixed.** The outside search of the libraries found it. SQLAlchemy's `checkout` listener chose the schema, and a joined write landed in that of the last request.
 
 **Cause.** The connection is taken before the handler runs, in a context of its own.
 
@@ -10,6 +10,5 @@
 
 **Cost.** Listeners run more often, and harmless subclasses are refused too. So is a method that is assigned to one of psycopg's pools. Nothing shows what a Java `DataSource` depends on, so any but a well-known pool needs the application's word.
 
-**What remains.** A `NullPool` connects for each caller, so a `do_connect` listener or a `creator` can choose a tenant too. Neither is called again, and the write goes to the tenant that it chose without the handler's context.
-No fix has been tried. To refuse them all would also refuse those that only fetch a password.
-`test_a_do_connect_listener_that_depends_on_its_caller_is_not_passed_over` shows it, and is marked as expected to fail.
+**A `NullPool`** connects for each caller, so a `do_connect` listener or a `creator` could choose a tenant too. Such listeners are called again, and must choose the same arguments. The password may differ, since some fetch a token.
+A `creator`, or a listener that connects by itself, could set anything in its session, so each is refused. The tests are `test_a_do_connect_listener_that_depends_on_its_caller_is_not_passed_over` and its neighbours.

@@ -10,6 +10,7 @@ from weakref import WeakKeyDictionary
 from sqlalchemy import Engine, NullPool, Pool, QueuePool, event, inspect
 from sqlalchemy.orm import Session
 
+from . import _connecting
 from ._agent import Agent
 from ._database import UNLIMITED, BaseDatabase
 from ._either import blocking, entered, settled
@@ -41,7 +42,7 @@ class Database(BaseDatabase):
         """Returns the engine, in the handle's transaction if it has one, as in Session(db.engine(tx))."""
         if not (scope := self._scope_of(tx, _USAGE)):
             return _with_pool(self._engine, _HandlersPool(self._engine.pool, tx))
-        return _connecting_by(self._engine, lambda: blocking(open_guest(scope, is_async=False)))
+        return _connecting_by(self._engine, scope, lambda: blocking(open_guest(scope, is_async=False)))
 
 
 class AsyncDatabase(BaseDatabase):
@@ -57,13 +58,15 @@ class AsyncDatabase(BaseDatabase):
         if not (scope := self._scope_of(tx, _USAGE)):
             return type(self._engine)(_with_pool(self._engine.sync_engine, _HandlersPool(self._engine.pool, tx)))
         connect = partial(self._engine.dialect.loaded_dbapi.connect, async_creator_fn=partial(open_guest, scope, is_async=True))
-        return type(self._engine)(_connecting_by(self._engine.sync_engine, connect))
+        return type(self._engine)(_connecting_by(self._engine.sync_engine, scope, connect))
 
 
 def _watch(engine: Engine) -> None:
     """Notes which connections are out of an engine's pool. A pool that dispose makes has the same listeners."""
     event.listen(engine, "checkout", _note_taken)
     event.listen(engine, "reset", lambda conn, _record, _state: taken.pop(engine.dialect.get_driver_connection(conn), None), insert=True)
+    if isinstance(engine.pool, NullPool):
+        _connecting.watch(engine)
 
 
 def _note_taken(_conn: object, record: Any, _proxy: object) -> None:
@@ -93,20 +96,29 @@ def _with_pool(engine: Engine, pool: Any) -> Engine:
     return copied
 
 
-def _connecting_by(engine: Engine, connect: Callable[[], Any]) -> Engine:
+def _connecting_by(engine: Engine, scope: Scope, connect: Callable[[], Any]) -> Engine:
     """The real connection left the pool before the handler ran, so the pool's listeners could not see who it was for.
     They are given each guest too, in its caller's context. The agent refuses what they may not do there, such as to change the session."""
     guests = NullPool(connect, dialect=engine.dialect)
     event.listen(guests, "connect", lambda conn, record: record.info.update(_infos.get(engine.dialect.get_driver_connection(conn).real, {})))
     if isinstance(engine.pool, NullPool):  # which connects for each caller
+        event.listen(guests, "connect", partial(_check_connecting, engine, scope))
         for listener in engine.pool.dispatch.connect:
-            if not _is_sqlalchemys(listener):
+            if not _is_sqlalchemys(listener) and listener is not _connecting.note_chosen:
                 event.listen(guests, "connect", listener)
     if checkouts := [listener for listener in engine.pool.dispatch.checkout if listener is not _note_taken]:
         for name, listeners in ("checkout", checkouts), ("checkin", list(engine.pool.dispatch.checkin)):
             for listener in listeners:
                 event.listen(guests, name, listener)
     return _with_pool(engine, guests)
+
+
+def _check_connecting(engine: Engine, scope: Scope, _conn: object, record: Any) -> None:
+    try:
+        _connecting.check(engine, record)
+    except UsageError as error:
+        scope.fail(error)
+        raise
 
 
 def _is_sqlalchemys(code: object) -> bool:
@@ -123,6 +135,8 @@ def _checked(engine: Any, is_async: bool) -> Engine:
             "the engine's pool has its own way to connect, which may depend on its caller, and a transaction's connection is taken before its handler runs: "
             "use a plain pool, and choose a tenant with SET LOCAL"
         )
+    if isinstance(engine.pool, NullPool) and getattr(engine.pool._creator, "__module__", "") != "sqlalchemy.engine.create":
+        raise TypeError(f"the engine's NullPool has a creator, which may depend on its caller, and {_connecting.REMEDY}")
     return engine
 
 

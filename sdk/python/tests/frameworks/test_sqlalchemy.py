@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import itertools
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -132,6 +133,7 @@ class Engines(Case):
     def note_by_do_connect(self, name: str) -> None:
         def on_connect(_dialect: object, _record: object, _args: object, parameters: dict[str, Any]) -> None:
             parameters["options"] = f"-c app.tenant={tenant.get()}"
+            parameters.setdefault("password", str(uuid.uuid4()))
 
         def function(tx: Transaction) -> None:
             tenant.set(name)
@@ -148,11 +150,14 @@ class Engines(Case):
         self.note_by_do_connect("nobody")
         self.assertEqual(notes(), ["nobody"])
 
-    @expectedFailure  # known bug lang-1004. The test above is its control
     def test_a_do_connect_listener_that_depends_on_its_caller_is_not_passed_over(self) -> None:
-        with suppress(AbortedError):
-            self.note_by_do_connect("acme")
-        self.assertNotIn("nobody", notes())
+        self.assertRaisesRegex(AbortedError, "do_connect.*SET LOCAL", self.note_by_do_connect, "acme")
+        self.assertEqual(notes(), [])
+
+    def test_a_creator_that_is_called_for_each_caller_is_refused(self) -> None:
+        kw = self.enterContext(keelwright.Keelwright())
+        engine = create_engine(ENGINE_URL, poolclass=NullPool, creator=lambda: None)
+        self.assertRaisesRegex(TypeError, "has a creator", keelwright.sqlalchemy.Database, kw, engine)
 
     def test_any_plain_engine_is_refused_even_if_its_error_is_ignored(self) -> None:
         def escaping(escape: Any) -> Any:
