@@ -36,7 +36,6 @@ func TestAPayloadOfTheLargestSizeCommits(t *testing.T) {
 
 // The steps are made at once, so that they fit in the lease on a busy machine too.
 func TestAKeyUsesUpNoStepOfItsService(t *testing.T) {
-	knownbug.Fails(t, "record-2002")
 	cluster := keelwrighttest.New(t)
 	cluster.Serve(openVessel(t), "vessel")
 	_, err := cluster.Client().Run(patiently(t), func(ctx context.Context) error {
@@ -53,7 +52,6 @@ func TestAKeyUsesUpNoStepOfItsService(t *testing.T) {
 }
 
 func TestAClosedClientDoesNotSayThatANewTransactionMayHaveCommitted(t *testing.T) {
-	knownbug.Fails(t, "open-43")
 	cluster := keelwrighttest.New(t)
 	cluster.Serve(openVessel(t), "vessel")
 	client := cluster.Dial(cluster.ClientProfile("desk"))
