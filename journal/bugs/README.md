@@ -560,7 +560,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-13](open-13-a-lost-part-that-one-acceptor-knows.md) | A store works without a lost part that only an absent acceptor knows | open |
 | [open-14](open-14-a-late-repeat-and-a-plain-store.md) | A late repeat gets an error from a store that keeps no results | open |
 | [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | fixed |
-| [open-43](open-43-three-misleading-errors.md) | A closed client says that a transaction which it never sent may have committed | open |
+| [open-43](open-43-three-misleading-errors.md) | A closed client says that a transaction which it never sent may have committed | fixed |
 | [ops-1002](ops-1002-a-half-started-group-stays.md) | A mistyped `add` of which one machine has started cannot be undone | fixed |
 | [ops-1003](ops-1003-a-cancelled-machine-joined.md) | `add --cancel` left the group's keys valid, and a cancelled machine joined for good | fixed |
 | [ops-1004](ops-1004-status-passed-with-no-active-group.md) | `status` exited with 0 while every transaction was refused | fixed |
@@ -577,7 +577,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [outside-1005](outside-1005-an-issuers-clock-was-ahead.md) | A certificate from a clock that was ahead failed every joined call | fixed |
 | [outside-1006](outside-1006-no-alert-for-a-whole-group.md) | No alert fired when a whole group was down | fixed |
 | [outside-1009](outside-1009-small-events-were-too-large.md) | Kafka refused small events as too large, since they were sent as one batch | fixed |
-| [outside-1010](outside-1010-only-a-names-first-address.md) | Only the first address of an acceptor's name is dialled | open |
+| [outside-1010](outside-1010-only-a-names-first-address.md) | Only the first address of an acceptor's name is dialled | fixed |
 | [outside-1011](outside-1011-a-cut-off-leader-lost-an-event.md) | An event was lost when the leader of its stream was cut off | fixed |
 | [outside-1012](outside-1012-no-cache-of-descriptions.md) | With pgx's `description_cache_capacity=0`, the service never served | fixed |
 | [part-1101](part-1101-a-waiting-backup-displaces-its-original.md) | A backup that waits for its check displaces its original | open |
@@ -594,7 +594,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-1006](record-1006-a-second-word-for-one-loss.md) | A restored service stopped again when a group returned | fixed |
 | [record-1007](record-1007-a-restart-waits-for-every-group.md) | While one group is down, a service that restarts takes no work | open |
 | [record-1008](record-1008-an-update-left-no-mark.md) | A backup that lacked any number of updates was served | open |
-| [record-2002](record-2002-a-key-uses-up-a-step.md) | With a key at the same service, `Run` allows only 255 steps | open |
+| [record-2002](record-2002-a-key-uses-up-a-step.md) | With a key at the same service, `Run` allows only 255 steps | fixed |
 | [record-2003](record-2003-floors-slow-the-review.md) | Floors that have not risen slow the release of a dead replica's locks | fixed |
 | [record-2004](record-2004-a-neighbour-finished-a-reservation.md) | One service finished another's reservations with its own SQL and settings | fixed |
 | [record-2005](record-2005-two-programs-took-one-key.md) | Two programs in one schema both committed the same key | fixed |
@@ -617,7 +617,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [case-1002](case-1002-events-pass-each-other-in-a-move.md) | After a move, a key's newer event was published before its older ones | fixed |
 | [case-1007](case-1007-one-large-row.md) | One large row makes `shard add` try for ever | fixed |
 | [case-1008](case-1008-a-missing-grant-blames-the-data.md) | In MySQL, a missing `XA_RECOVER_ADMIN` was reported as damaged data | fixed |
-| [core-1005](core-1005-large-packets-stop-in-mid-session.md) | If UDP stops passing large packets in mid-session, nobody moves to TCP | open |
+| [core-1005](core-1005-large-packets-stop-in-mid-session.md) | If UDP stops passing large packets in mid-session, nobody moves to TCP | fixed |
 | [core-2101](core-2101-a-quick-restart-before-any-commit.md) | A quick restart on a backup went unchecked until the agent had seen a commit | fixed |
 | [core-2102](core-2102-no-leap-after-a-move.md) | After a move to another cluster, a restored ledger reused its indexes | fixed |
 | [core-2103](core-2103-an-old-service-got-a-neighbours-parts.md) | A service of the earlier release stopped for a neighbour's parts | fixed |
@@ -684,7 +684,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-1001](lang-1001-a-batch-reported-rows-that-were-undone.md) | A JDBC batch reported rows that had been undone | fixed |
 | [lang-1002](lang-1002-a-routes-handle-called-out-of-run.md) | A call through a route's handle outlasted the abort of its `run` | fixed |
 | [lang-1003](lang-1003-a-second-handler-ran-outside.md) | A second wrapped handler of a joined request ran outside the transaction | fixed |
-| [lang-1004](lang-1004-a-pools-listener-missed-its-caller.md) | A pool's listener did not see the handler, so a write went to another tenant | open |
+| [lang-1004](lang-1004-a-pools-listener-missed-its-caller.md) | A pool's listener did not see the handler, so a write went to another tenant | fixed |
 | [lang-1007](lang-1007-values-were-read-late.md) | A joined client of `pg` read a query's values late | fixed |
 | [lang-1008](lang-1008-a-generator-reused-its-row.md) | `executemany` wrote a generator's last row every time | fixed |
 | [lang-1009](lang-1009-hooks-ran-with-no-connection.md) | Spring's hooks ran before the outcome when it had no connection to commit | fixed |
@@ -810,7 +810,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-3902](sql-3902-a-slow-survey-looked-like-a-broken-connection.md) | A transaction that waited long for the catalog failed with "driver: bad connection" | fixed |
 | [core-3106](core-3106-a-long-stall-is-taken-for-an-overload.md) | After a long stall, a service with slow steps refuses work for ten seconds | open |
 | [record-3201](record-3201-a-repeat-of-a-committed-key-got-unknown.md) | A repeat of a committed key got *unknown* from a healthy cluster | open |
-| [record-3301](record-3301-an-old-handler-hides-an-escape.md) | A handler of `9d016a19` hides that its call escaped | open |
+| [record-3301](record-3301-an-old-handler-hides-an-escape.md) | A handler of `9d016a19` hides that its call escaped | fixed |
 | [sql-3301](sql-3301-a-route-wrote-and-answered-409.md) | A route with no wrapper writes and answers 409, and its caller is told that nothing was applied | fixed |
 | [sql-3302](sql-3302-a-resent-call-counts-twice-again.md) | In Java, a call that is sent again after a timeout on `allOf` can still count twice | fixed |
 | [sql-3303](sql-3303-a-retry-leaves-out-a-child.md) | In SQLAlchemy, a retry commits without a child that was added before `run` | fixed |
