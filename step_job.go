@@ -2,6 +2,8 @@ package keelwright
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/keelwright/keelwright/internal/sdk"
@@ -51,6 +53,9 @@ func (x *stepJob) setWork(work sdk.Work) {
 func (x *stepJob) Run(h *sdk.Host, j *sdk.Job) error {
 	x.Context = j.Context()
 	reply, err := x.Execute(x, h, x.setWork)
+	if errors.Is(err, ErrElsewhere) { // a joined call is under way, so there was no receipt to follow
+		err = fmt.Errorf("a joined call has begun the work at another replica, so for this step it counts as %w", ErrConflict)
+	}
 	if _, checks := x.work.(finishChecker); checks {
 		From(x) // the store looks, even if the handler has not
 	}

@@ -18,6 +18,7 @@ func TestAJoinedCallIsTurnedAwayFromAReplicaThatLacksItsWork(t *testing.T) {
 		h.want(err, keelwright.ErrElsewhere, "")
 	}
 	t.Run("control", func(t *testing.T) { callAfter(t, keelwright.WorkInfo{Joined: true}) })
+	t.Run("after a step of a second try", func(t *testing.T) { callAfter(t, keelwright.WorkInfo{Priority: 1 << 56}) })
 	t.Run("after a step", func(t *testing.T) {
 		knownbug.Fails(t, "sql-1014")
 		callAfter(t, keelwright.WorkInfo{})

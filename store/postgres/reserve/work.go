@@ -38,9 +38,11 @@ type work struct {
 
 // Begin implements [keelwright.WorkStore].
 func (s *Store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
-	w := &work{store: s, name: keelwright.Part{Service: service}, hold: newHold(s.program, service), claimed: info.Joined, keyRetention: info.KeyRetention}
+	w := &work{store: s, name: keelwright.Part{Service: service}, hold: newHold(s.program, service), keyRetention: info.KeyRetention}
+	// The lock would cost each step a batch, so a step takes it only after a try has failed, as for want of it.
+	w.claimed = info.Joined || info.Priority>>56 > 0
 	rand.Read(w.name.Tx[:])
-	if !info.Joined {
+	if !w.claimed {
 		return w, nil
 	}
 	// Other replicas see by this lock that the work is here. Unless the work is discarded, it lasts for its lease.
