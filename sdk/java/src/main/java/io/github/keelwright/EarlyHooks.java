@@ -2,6 +2,7 @@ package io.github.keelwright;
 
 import java.sql.SQLException;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
@@ -13,6 +14,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  */
 record EarlyHooks(Predicate<Object> mayRunEarly) {
   private static final boolean SPRING = EarlyHooks.class.getResource("/org/springframework/transaction/support/TransactionSynchronization.class") != null;
+  private static final Pattern UPDATE = Pattern.compile("(?is)\\s*(/\\*.*?\\*/\\s*)?update\\b");
 
   void check(Scope scope) throws SQLException {
     Object hook = SPRING ? Spring.firstAfterCommit(mayRunEarly.negate()) : null;
@@ -35,6 +37,17 @@ record EarlyHooks(Predicate<Object> mayRunEarly) {
         throw GuardedConnection.refuse(scope, "this mapper may cache rows before the Keelwright transaction's outcome is known: "
             + "turn its shared cache off, and say so with Keelwright.lend(pool, size, hook -> hook == SharedCache." + cache + ")");
       }
+      if (cache != SharedCache.MYBATIS && !mayRunEarly.test(SharedCache.ENTITIES)) {
+        scope.mayHaveChangedEntities = true;
+      }
+    }
+  }
+
+  /** Refuses a counter of ids in a table. The mapper takes a block of them for its own, and an abort would give that out again. */
+  static void checkGenerators(Scope scope, String sql) throws SQLException {
+    if (UPDATE.matcher(sql).lookingAt() && SharedCache.generatorIsCalling()) {
+      throw GuardedConnection.refuse(scope, "this mapper takes ids from a counter in a table, which an abort would set back, so that ids were given twice: "
+          + "use a sequence or an identity column");
     }
   }
 

@@ -140,8 +140,12 @@ final class JoinedConnection extends GuardedConnection {
     }
     Object result = loan.use(() -> forward(target, method, args));
     if (result instanceof Statement statement) {
-      statements.put(statement, new StatementText(method.getName().startsWith("prepare") ? (String) args[0] : null));
+      String sql = method.getName().startsWith("prepare") ? (String) args[0] : null;
+      statements.put(statement, new StatementText(sql));
       scope.agent.hooks.checkMappers(scope);
+      if (sql != null) {
+        EarlyHooks.checkGenerators(scope, sql);
+      }
     }
     return result;
   }

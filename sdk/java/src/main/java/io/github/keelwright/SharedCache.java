@@ -15,20 +15,36 @@ public enum SharedCache {
   /** EclipseLink's shared cache. */
   ECLIPSELINK("org.eclipse.persistence."),
   /** The cache of a namespace in MyBatis. */
-  MYBATIS("org.apache.ibatis.");
+  MYBATIS("org.apache.ibatis."),
+  /**
+   * The entities of Hibernate or EclipseLink, whose versions and snapshots keep what a lost try has flushed. So {@code run} does not
+   * call a function again that has used one of those mappers. Allow this if every function loads or makes its own entities.
+   */
+  ENTITIES();
 
   /** Leaves room for the library's own frames, and for a few wrappers of the connection. */
   private static final int FRAMES = 48;
 
-  private final String prefix;
+  private static final List<String> GENERATORS = List.of("org.hibernate.id.", "org.eclipse.persistence.sequencing.");
 
-  SharedCache(String prefix) {
-    this.prefix = prefix;
+  private final List<String> packages;
+
+  SharedCache(String... packages) {
+    this.packages = List.of(packages);
   }
 
   /** Returns those of the mappers that are among this thread's nearest callers. */
   static List<SharedCache> ofCallers() {
     return StackWalker.getInstance().walk(frames -> frames.limit(FRAMES)
-        .flatMap(frame -> Stream.of(values()).filter(cache -> frame.getClassName().startsWith(cache.prefix))).distinct().toList());
+        .flatMap(frame -> Stream.of(values()).filter(cache -> isIn(cache.packages, frame))).distinct().toList());
+  }
+
+  /** Returns whether a mapper's generator of ids is among them. */
+  static boolean generatorIsCalling() {
+    return StackWalker.getInstance().walk(frames -> frames.limit(FRAMES).anyMatch(frame -> isIn(GENERATORS, frame)));
+  }
+
+  private static boolean isIn(List<String> packages, StackWalker.StackFrame frame) {
+    return packages.stream().anyMatch(frame.getClassName()::startsWith);
   }
 }

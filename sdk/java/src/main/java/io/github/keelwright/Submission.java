@@ -82,10 +82,16 @@ final class Submission {
 
   private void attempt(Transaction transaction) {
     Set<Scope> callers = Place.CURRENT.get() instanceof Outside caller ? caller.tries : new HashSet<>();
+    boolean spoiled = lastTry != null && lastTry.mayHaveChangedEntities;
+    transaction.mayHaveChangedEntities = spoiled;
     lastTry = transaction;
     callers.add(transaction);
     try {
       lastFailure = transaction.perform(end -> {
+        if (spoiled) {
+          throw new IllegalStateException("a try was lost, as to a lock conflict, and a mapper may take its changes for saved, so it was not repeated: "
+              + "load or make each entity inside the function, and say so by allowing SharedCache.ENTITIES in Keelwright.lend"); // with the conflict as its cause, this would count as another
+        }
         function.run(transaction);
         transaction.addResults(end);
       });

@@ -159,6 +159,40 @@ class DataSourceTest {
   }
 
   @Test
+  void aMapperTakesNoIdsFromACounterThatAnAbortWouldSetBack() {
+    DataSource database = keelwright.lend(Cluster.database("desk"), 10, hook -> hook == SharedCache.HIBERNATE);
+    java.util.function.Consumer<String> generate = sql -> keelwright.run(transaction -> {
+      try (var connection = database.getConnection()) {
+        org.hibernate.id.Generator.run(connection, sql);
+      }
+    });
+    generate.accept("SELECT 1"); // a control, as for a sequence
+    var e = assertThrows(AbortedException.class, () -> generate.accept("update accounts set balance = balance + 50"));
+    assertTrue(e.reason().contains("use a sequence"), e.reason());
+  }
+
+  @Test
+  void aFunctionThatMayHaveKeptAnEntityIsNotCalledAgain() {
+    var allowed = new ArrayList<Object>(java.util.List.of(SharedCache.HIBERNATE));
+    DataSource database = keelwright.lend(Cluster.database("desk"), 10, allowed::contains);
+    int[] calls = {0};
+    TransactionFunction loseOnce = transaction -> {
+      try (var connection = database.getConnection()) {
+        org.hibernate.StandIn.load(connection);
+      }
+      if (++calls[0] == 1) {
+        throw new ConflictException("another holds the row");
+      }
+    };
+    var e = assertThrows(AbortedException.class, () -> keelwright.run(loseOnce));
+    assertTrue(e.reason().contains("SharedCache.ENTITIES"), e.reason());
+    assertEquals(1, calls[0]);
+    allowed.add(SharedCache.ENTITIES);
+    calls[0] = 0;
+    keelwright.run(loseOnce);
+  }
+
+  @Test
   void aWriteStaysIfOnlyTheDriverFindsFaultWithIt() throws Exception {
     DataSource database = keelwright.lend(Cluster.database("desk"));
     Scope.Action<SQLException> deposit = () -> {
