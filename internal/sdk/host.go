@@ -26,6 +26,7 @@ type Host struct {
 	machine *steps.Host // touched only in the runner's turns
 	table   *steps.Table[*openWork]
 	rooms   steps.Rooms
+	barring bool // some clients from them; touched only in the runner's turns
 	origin  time.Time
 
 	leaseTimer *time.Timer
@@ -143,6 +144,18 @@ func (h *Host) findRoom(call *OpenCall, key steps.Key, first bool) bool {
 		return false
 	}
 	return true
+}
+
+// barCrowding ends a turn.
+func (h *Host) barCrowding() {
+	clients := h.machine.Crowding()
+	for i, holder := range clients {
+		clients[i] = clientName(holder)
+	}
+	if h.barring || clients != nil {
+		h.rooms.Bar(clients)
+	}
+	h.barring = clients != nil
 }
 
 // release answers only when the locks are free, since the client's next try will want them.

@@ -1,6 +1,7 @@
 package steps
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ type Rooms struct {
 
 	mu        sync.Mutex
 	byService map[string]*room
+	barred    []string
 }
 
 type room struct {
@@ -63,6 +65,9 @@ func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 	if !first && r.overloadedAt == 0 {
 		limit *= laterShare
 	}
+	if slices.Contains(rs.barred, key.Client) {
+		return false
+	}
 	if !r.open.Fits(r.byClient[key.Client], 1, limit) {
 		r.refusedAt = now
 		return false
@@ -72,6 +77,13 @@ func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 		r.add(key.Client, +1)
 	}
 	return true
+}
+
+// Bar names the clients for which the store has no room, whatever their services have; see [participant.Participant.Crowding].
+func (rs *Rooms) Bar(clients []string) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.barred = clients
 }
 
 func (r *room) add(client string, n int) {

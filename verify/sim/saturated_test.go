@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	coreacceptor "github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
@@ -44,7 +43,6 @@ func TestASaturatedProcessWithManyServicesStillSettlesInTime(t *testing.T) {
 // The process is five times as slow, so the first burst alone is more than it can finish in time.
 func TestASlowProcessIsNotGivenMoreThanItCanSettleInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "open-26")
 	w := calmWorld(t, func(p *plan) {
 		p.moreServices, p.jobTime, p.clientCount, p.sharedLocks = 23, 5*ms, 12, 1
 		p.epochs, p.retention = coreacceptor.DefaultEpochs, time.Hour

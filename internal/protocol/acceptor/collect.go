@@ -148,6 +148,8 @@ func (co *collector) onVote(from *session, m protocol.Vote) {
 		co.admission.endVote(c, p, m.Prepared)
 		if m.Prepared {
 			p.service.noteVoteTime(from, co.now-p.askedAt)
+		} else if m.Cause == protocol.Busy {
+			p.service.noteNoRoom(co.now - p.askedAt)
 		}
 	}
 	switch {

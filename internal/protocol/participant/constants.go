@@ -19,6 +19,18 @@ const (
 	// finishInterval is how soon a store that failed to apply an outcome is asked again.
 	finishInterval = 100 * time.Millisecond
 
+	// outcomeHorizon is how long a store may need to apply all the outcomes that it owes or soon will.
+	outcomeHorizon = 2 * time.Second
+
+	// So many parts may await their outcomes before the store has applied any, and so many more at once if it has proved quick.
+	firstOutcomes, outcomeBurst = 512, 2048
+
+	// So many prepares may be queued before the store has shown that it keeps up with them.
+	prepareBurst = 64
+
+	// A Prepare waits for room for lineWait while the store works, and for longestInLine if it has stalled.
+	lineWait, longestInLine = 750 * time.Millisecond, 3 * time.Second
+
 	// checkWait is how long new work waits for the rest of a store's check, before it is refused with the reason.
 	checkWait = time.Second
 
@@ -39,6 +51,9 @@ const (
 
 	// sampleInterval is far less than it takes to back a store up and to restore it; see samples.go.
 	sampleInterval = 20 * time.Millisecond
+
+	// probeAfter is how long a store that is full of prepares may be silent, before we find out whether its handlers are just slow.
+	probeAfter = 100 * time.Millisecond
 
 	// partingWait is how long a process that is leaving waits for its last mark.
 	partingWait = time.Second
