@@ -39,6 +39,11 @@ type capacity struct {
 
 	overloadedAt, refusedAt protocol.Time // the first is 0 unless there is an overload
 	alone                   time.Duration // the longest that work has taken since then, if it found few others
+
+	// What recent was before the overload is allowed again for a lease, once work is prepared again. After a stall, that
+	// spares a service with slow handlers many rounds of growth. After a real overload, it is a queue of usualHorizon.
+	proven      float64
+	provenUntil protocol.Time
 }
 
 func (c *capacity) limit(now protocol.Time) int {
@@ -51,6 +56,9 @@ func (c *capacity) limit(now protocol.Time) int {
 	}
 	if c.fade(now); time.Duration(c.queued) > flow.MaxQueueTime {
 		return fixed
+	}
+	if now < c.provenUntil {
+		return fixed + int(max(c.recent, c.proven))
 	}
 	return fixed + int(c.recent)
 }
@@ -81,6 +89,11 @@ func (c *capacity) ended(now protocol.Time, e ending) {
 		}
 	case e.prepared:
 		c.recent, c.overruns, c.preparedAt = c.recent+1, max(c.overruns-1, 0), now
+		if c.provenUntil == 0 {
+			c.provenUntil = now + Lease
+		} else if now >= c.provenUntil {
+			c.proven = c.recent
+		}
 		if c.queued.observe(max(e.queued, time.Millisecond)); e.few {
 			c.alone = max(c.alone, e.took)
 		}
@@ -89,9 +102,9 @@ func (c *capacity) ended(now protocol.Time, e ending) {
 			c.overruns, c.overrunsSince = 0, now
 		}
 		if c.overruns += overrunWeight; c.overruns >= overloadScore && now >= c.overrunsSince+overloadAfter {
-			stalled := c.preparedAt < c.overrunsSince
+			stalled, proven := c.preparedAt < c.overrunsSince, c.proven
 			if *c = (capacity{recentAt: now, overloadedAt: now, refusedAt: now}); stalled {
-				c.doubts = max(flow.LeastInFlight, e.others/stallShare)
+				c.doubts, c.proven = max(flow.LeastInFlight, e.others/stallShare), proven
 			}
 		}
 	}

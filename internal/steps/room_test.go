@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -187,8 +186,6 @@ func TestASlowServiceRefusesNothingFiveSecondsAfterAStall(t *testing.T) {
 	}
 	t.Run("control, the stall is short", func(t *testing.T) { play(t, 2*time.Second) })
 	t.Run("it outlasts a lease", func(t *testing.T) { play(t, 3500*time.Millisecond) })
-	t.Run("it outlasts the backlog", func(t *testing.T) {
-		knownbug.Fails(t, "core-3106")
-		play(t, 5*time.Second)
-	})
+	t.Run("it outlasts the backlog", func(t *testing.T) { play(t, 5*time.Second) })
+	t.Run("it outlasts two leases", func(t *testing.T) { play(t, 7*time.Second) })
 }

@@ -24,6 +24,11 @@ type Limit struct {
 	quicker      []time.Duration // the latest answers that took less than unloaded
 	sinceQuicker int             // the other answers since the last of those
 
+	// A limit needs many rounds to recover from time-outs, and slow work has long rounds. So the first prompt answer
+	// restores what was in flight with no queue before them. If that is now too much, it is not tried again.
+	proven   int
+	timedOut bool
+
 	// This round, which lasts for one answer to fill the limit and for another to show the effect.
 	beganAt    protocol.Time
 	peak       int           // the most of the limit that was in use
@@ -91,6 +96,9 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 		l.late(now, took, min(leastWhenLate, l.Max))
 		return
 	}
+	if l.timedOut {
+		l.Max, l.proven, l.timedOut = max(l.Max, l.proven), 0, false
+	}
 	if l.lateSince = 0; now < l.beganAt+max(2*took, minRound) {
 		return
 	}
@@ -100,6 +108,9 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 	// By Little's law, so many times the work would take all the time that is allowed. But a queue that
 	// has just drained says nothing of how much it will take to fill it, so the rise is spread out too.
 	mean := max(l.sum/time.Duration(l.answers), 1)
+	if l.proven = 0; l.unloaded >= MaxQueueTime && mean <= l.unloaded*9/8 {
+		l.proven = min(l.Total*5/4, l.Max)
+	}
 	times := min(max(float64(l.allowed())/float64(mean), 1.125), 1+float64(now-l.beganAt)/float64(MaxQueueTime), 2)
 	l.set(now, min(int(float64(l.Max)*times), max(2*l.peak, l.resting)))
 }
@@ -137,6 +148,7 @@ func (l *Limit) learnUnloaded(took time.Duration) {
 func (l *Limit) TimedOut(now, askedAt protocol.Time) {
 	if askedAt >= l.cutAt {
 		l.late(now, now-askedAt, LeastInFlight)
+		l.timedOut = l.timedOut || l.cutAt == now
 	}
 }
 

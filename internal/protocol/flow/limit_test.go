@@ -170,3 +170,16 @@ func TestOnlyAStrictLimitIsCutForAModestQueue(t *testing.T) {
 		}
 	}
 }
+
+// It takes 300 ms, and answers nothing from the eighth second to the twelfth.
+func TestASlowServiceGetsAllThatItIsOfferedSoonAfterAStall(t *testing.T) {
+	l := NewLimit(RestingPerService)
+	if admitted, _ := drive(&l, func(now protocol.Time) protocol.Time {
+		if now > 8*time.Second {
+			now = max(now, 12*time.Second)
+		}
+		return now + 300*time.Millisecond
+	}); admitted < 0.999 {
+		t.Errorf("%.3f admitted, with a limit of %d", admitted, l.Max)
+	}
+}
