@@ -61,18 +61,19 @@ func awaitSemiSync(ctx context.Context, s session) error {
 	return s.awaitApplied(ctx)
 }
 
+// noSuchTable begins the text of that error. The package imports no driver, and so has no type for it.
+const noSuchTable = "Error 1146"
+
 // awaitApplied waits until the store in this database has seen a standby apply all that came before. A standby that has only received
 // a change may never apply it, and the relay's pool does not lead there. Package store/mysql writes the tickets, at least twice a second.
 func (s session) awaitApplied(ctx context.Context) error {
-	var ticket int64
-	for _, query := range []string{
-		`SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = 'keelwright_flush'`,
-		`SELECT (UUID_SHORT() & ((1 << 56) - 1)) + (CRC32(@@global.server_id) << 30) FROM keelwright_flush WHERE id = 1`,
-	} {
-		var err error
-		if ticket, err = s.number(ctx, query); ticket == 0 || err != nil { // no store looks at this database's standbys
-			return err
-		}
+	// The server hides a table from a user who has no right to it, so only its own word that there is none will do.
+	ticket, err := s.number(ctx, `SELECT (UUID_SHORT() & ((1 << 56) - 1)) + (CRC32(@@global.server_id) << 30) FROM keelwright_flush WHERE id = 1`)
+	if err != nil && !strings.Contains(err.Error(), noSuchTable) {
+		return fmt.Errorf("asking what the standby has applied, which needs GRANT SELECT ON keelwright_flush "+
+			"(or GRANT SELECT, CREATE, if the database has no store): %w", err)
+	} else if ticket == 0 { // no store looks at this database's standbys
+		return nil
 	}
 	for began := time.Now(); time.Since(began) < callLimit; time.Sleep(10 * time.Millisecond) {
 		applied, err := s.number(ctx, fmt.Sprintf(`SELECT COUNT(*) FROM keelwright_flush WHERE id = 2 AND count - %d BETWEEN 0 AND %d`, ticket, 1<<24-1))

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/outbox"
 	"github.com/keelwright/keelwright/store/mysql"
 )
@@ -219,7 +218,6 @@ func TestNoEventIsPublishedThatTheStandbyHasNotApplied(t *testing.T) {
 
 func TestARelayWithItsOwnUserPublishesNothingThatTheStandbyHasNotApplied(t *testing.T) {
 	t.Parallel()
-	knownbug.MayFail(t, "sql-3304") // a slow machine can miss it
 	relayBesideAStoppedStandby(t, true)
 }
 
@@ -269,6 +267,10 @@ func relayBesideAStoppedStandby(t *testing.T, ownUser bool) {
 	defer relay(box, b.publish)()
 	if time.Sleep(time.Second); len(b.payloads("late")) > 0 { // a slow machine can only make the test miss it
 		t.Error("an event was published that a failover would have lost")
+	}
+	if ownUser { // as the relay's error asks
+		_, err = db.Exec(`GRANT SELECT ON billing.keelwright_flush TO relay`)
+		check(t, err)
 	}
 	_, err = standby.Exec(`START SLAVE SQL_THREAD`)
 	check(t, err)
