@@ -60,6 +60,9 @@ func aCrashLosesNoVote(t *testing.T, dialect *sqltest.Dialect) {
 		other, err := db.Conn(ctx)
 		sqltest.Check(t, err)
 		xid := fmt.Sprintf("'%-*d', '%*s', %d", 2+62*(n%2), n, 64*(n/2%2), "", formats[int(n)%len(formats)])
+		if isMySQL && n == 1 {
+			xid = "''"
+		}
 		script := fmt.Sprintf("XA START %s\nINSERT INTO others VALUES (%d)\nXA END %[1]s\nXA PREPARE %[1]s", xid, n)
 		sqltest.Check(t, errors.Join(runLines(ctx, other, sqltest.Request(0, script)), other.Close()))
 	}
