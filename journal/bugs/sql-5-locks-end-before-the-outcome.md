@@ -5,8 +5,12 @@
 **Why no refusal helps.** Take two runs that are the same until the vote. In one the server restarts, and another program takes the row before the store has connected. So the store could only refuse, beforehand, every part that locks a row and does not change it.
 The server does not say which parts do, and any `UPDATE` may, so that would refuse nearly all work.
 
-**The service itself** waits for such a part only if [that was noted](limit-10-a-handlers-locks-end-early.md). A handler's statement that changes some of the rows that it locks is not, nor is an upsert that changes nothing under `clientFoundRows`. `TestTheServiceWaitsForEachRowThatAWriteLockedAfterARestart` shows the first, and is marked.
-To note every write would close that half. It was tried under one setting, where it failed the store's contract, which has new work begin beside a part that was held across a crash.
+**The service itself** now waits for every such part. It used to miss a statement that changed only some of the rows that it locked, and an upsert that changed nothing under `clientFoundRows`.
+Now each write [is noted](limit-10-a-handlers-locks-end-early.md), unless its form shows that it changed all that it locked: a plain `INSERT`, a `DELETE` from one table, or an upsert of one row (`store/mysql/writes.go`).
+Under `clientFoundRows` the session's count of lookups tells whether an upsert found a row and left it. `TestTheServiceWaitsForEachRowThatAWriteLockedAfterARestart` shows it.
+
+So a part with an `UPDATE` writes one more row, and after a restart the whole service waits for its outcome. Under `clientFoundRows`, a part with an upsert takes three more round trips.
+To note every write was tried first, and failed the store's contract, which has new work begin beside a part that was held across a crash.
 
 The rest of this file describes the code and the tests at `28b0bb78`.
 

@@ -15,7 +15,7 @@ import (
 
 // InnoDB recovers a prepared transaction from its undo log, which has only the rows that it wrote. So a restart or a
 // failover frees a row that a part has only locked, and nothing says whether there was one. All joined work, and any handler or step
-// that may have made a locking read, therefore notes the server's life in a row of its own. In any later life, nothing is prepared while it is held.
+// that may have locked a row and not changed it, therefore notes the server's life in a row of its own. In any later life, nothing is prepared while it is held.
 
 // serverLife is different after a restart or a failover. It is the server's id and the time at which it started.
 const serverLife = `UUID_SHORT() >> 24`

@@ -40,21 +40,6 @@ func TestAHeldPartIsFoundWhileTheStandbyIsBehind(t *testing.T) {
 	}
 }
 
-// The control is TestAHandlerKeepsARowThatItOnlyLockedAcrossARestart.
-func TestTheServiceWaitsForEachRowThatAWriteLockedAfterARestart(t *testing.T) {
-	onlyMariaDB(t, "difference here")
-	dialect := dialect.Apart(t)
-	knownbug.Fails(t, "sql-5")
-	db := dialect.Database(t)
-	db.Do(`INSERT INTO counts VALUES ('booking', 0), ('voyage', 1)`)
-	sqltest.Check(t, open(t, db.DSN, runLines).Prepare(t.Context(), sqltest.Request(1, "UPDATE counts SET n = 1")))
-	time.Sleep(time.Second) // the server's lives are told apart by the second in which they began
-	db.Restart()
-	if db.Store().Prepare(t.Context(), sqltest.Request(2, "voyage")) == nil {
-		t.Error("another part has taken the row of a held one")
-	}
-}
-
 // The control is TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem.
 func TestOtherProgramsWaitForALockedRowAfterARestart(t *testing.T) {
 	onlyMariaDB(t, "difference here")
