@@ -145,13 +145,18 @@ func (s *Server) exec(ctx context.Context, statement string) error {
 }
 
 // Create makes an empty database. In PostgreSQL that is a schema, since each real database adds
-// hundreds of files that the server syncs one by one after a crash. A semi-synchronous primary's has the standby's address.
+// hundreds of files that the server syncs one by one after a crash. A primary's has its standby's address.
 func (s *Server) Create(database string) error {
 	ctx := context.Background()
 	if err := s.exec(ctx, "CREATE SCHEMA "+database); err != nil || s.standby == "" {
 		return err
 	}
-	return s.exec(ctx, fmt.Sprintf(`CREATE TABLE %s.keelwright_standby (address VARCHAR(255) PRIMARY KEY) SELECT '%s' AS address`, database, s.standby))
+	return s.listStandby(database)
+}
+
+func (s *Server) listStandby(database string) error {
+	return s.exec(context.Background(), fmt.Sprintf(`CREATE TABLE %s.keelwright_standby (address VARCHAR(255) PRIMARY KEY)`+
+		pick(s.Address, `; INSERT INTO %[1]s.keelwright_standby`, ``)+` SELECT '%[2]s' AS address`, database, s.standby))
 }
 
 // GrowLog gives a new PostgreSQL server the write-ahead log files that it would have after running for a while, and

@@ -32,6 +32,10 @@ func (p *Pair) startPostgres() (err error) {
 	if err != nil {
 		return err
 	}
+	p.Primary.standby = p.Standby.Dir + ":5432"
+	if err := p.Primary.listStandby("public"); err != nil {
+		return err
+	}
 	// The standby has not inherited this, and so can commit by itself once it is promoted.
 	if err := p.Primary.do(`ALTER SYSTEM SET synchronous_standby_names = '*'`, `SELECT pg_reload_conf()`); err != nil {
 		return err
