@@ -1,6 +1,6 @@
 # limit-11. A standby that does not apply or sync is counted as holding votes
 
-**Open.** It is fixed in MariaDB and MySQL, and not in PostgreSQL. The review of the documents' warnings found it. A MariaDB or MySQL standby whose SQL thread had stopped, or that did not sync, went on acknowledging, and nothing said so until a failover.
+**Fixed.** The review of the documents' warnings found it. A MariaDB or MySQL standby whose SQL thread had stopped, or that did not sync, went on acknowledging, and nothing said so until a failover.
 
 **Cause.** The store saw only the primary, which hears only from the standby's I/O thread.
 
@@ -8,4 +8,11 @@
 
 **Tests.** `TestNoVoteRestsOnAStandbyThatCouldLoseIt` and `TestOneListedStandbyIsNeededAndIsEnough` (`store/mysql`).
 
-**PostgreSQL** has no filters, and its promotion applies all that was received. Its store does not connect to a standby, so it still trusts one that has `fsync = off` and says that it has synced. The same list of standbys would close that, and has not been tried. `TestNoVoteRestsOnAStandbyThatDoesNotSync` (`store/postgres`) shows it, and is marked as a known bug.
+**PostgreSQL** has no filters, and its promotion applies all that was received. But a standby with `fsync = off` says that it has synced, and nothing on the primary differs. So both stores now use the same list (`store/postgres/internal/standbys`).
+After each commit of theirs they read the primary's position, and answer once as many listed standbys as the primary waits for have it, and have `fsync = on`. An outcome is still applied at once, and only its report waits.
+`TestNoVoteRestsOnAStandbyThatDoesNotSync` (`store/postgres` and `store/postgres/reserve`) shows it.
+
+To match each row of `pg_stat_replication` with an address was rejected: its names need not differ, and one frozen standby of two would stop the service until the primary dropped it. A look once a second would miss the votes that wait for a standby as it starts.
+
+**Cost in PostgreSQL.** With a synchronous standby the list is needed, and each answer takes two more round trips to the primary and a shared one to the standbys. Standbys that take no connections need the operator's word.
+The outbox's relay still takes the primary's word for an event of a local transaction, as that transaction's own commit did.

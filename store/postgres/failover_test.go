@@ -181,3 +181,7 @@ func TestTheApplicationsPoolFindsThePrimaryAsTheStoreDoes(t *testing.T) {
 func TestAReviewTakesNoRoundTripForEachFloor(t *testing.T) {
 	dialect.AReviewTakesNoRoundTripForEachFloor(t)
 }
+
+func TestNoVoteRestsOnAStandbyThatDoesNotSync(t *testing.T) {
+	dialect.NoVoteRestsOnAStandbyThatDoesNotSync(t)
+}

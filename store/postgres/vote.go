@@ -128,6 +128,9 @@ func (w *work) Prepare(wanted context.Context, req keelwright.Request) error {
 
 // hold prepares the work. PREPARE TRANSACTION ends the application's last database transaction, so it has that one's role and settings.
 func (w *work) hold(ctx context.Context, req keelwright.Request) error {
+	if err := w.store.checkStandbys(ctx); err != nil {
+		return err
+	}
 	if err := w.waiter.watchOn(w.line, func() error { return w.sendOpening(ctx) }); err != nil {
 		return err
 	}

@@ -144,3 +144,7 @@ func TestAFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
 func TestBookingsStayWholeAcrossAFailover(t *testing.T) {
 	dialect.Apart(t).BookingsStayWholeAcrossAFailover(t)
 }
+
+func TestNoVoteRestsOnAStandbyThatDoesNotSync(t *testing.T) {
+	dialect.NoVoteRestsOnAStandbyThatDoesNotSync(t)
+}

@@ -116,5 +116,6 @@ func (s *Store) Sync(context.Context) error { return nil }
 func (s *Store) Close() error {
 	s.batcher.close()
 	s.janitor.close()
+	s.program.standbys.Close()
 	return s.history.Close()
 }

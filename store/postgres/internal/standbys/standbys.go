@@ -1,0 +1,189 @@
+// Package standbys is how both PostgreSQL stores learn that a synchronous standby really has a change on its disk. One that has
+// fsync off tells its primary the same as any other, so it must be asked itself. The operator lists them in keelwright_standby.
+package standbys
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// trusted in the list is the operator's word for standbys that no service can connect to, as in a managed database.
+const trusted = "trusted"
+
+// listLife is how long a reading of the list is used, while the standbys in it count.
+const listLife = time.Second
+
+var errUnlisted = errors.New("synchronous_standby_names is set, and a standby counts only if the store can see that it syncs. " +
+	"Give each standby's address in the store's schema, and let the service's role read it:\n" +
+	"\tCREATE TABLE IF NOT EXISTS keelwright_standby (address text PRIMARY KEY);\n" +
+	"\tINSERT INTO keelwright_standby VALUES ('HOST:PORT'); -- or '" + trusted + "', if it takes no connections and you know that it has fsync = on")
+
+// A Set is the listed standbys of one store. It is safe for concurrent use.
+type Set struct {
+	config  *pgx.ConnConfig // the primary's
+	failing atomic.Bool
+
+	mu      sync.Mutex
+	servers map[string]*server // by address; nil once closed
+	trusted bool
+	readAt  time.Time
+}
+
+// New connects to none until they are needed.
+func New(primary *pgx.ConnConfig) *Set { return &Set{config: primary, servers: map[string]*server{}} }
+
+// A Primary lends a connection to the primary that is in no transaction.
+type Primary func(context.Context, func(context.Context, *pgconn.PgConn) error) error
+
+// CheckListed refuses a primary that waits for standbys and lists none.
+func (s *Set) CheckListed(ctx context.Context, primary *pgconn.PgConn) error {
+	_, err := s.readGoal(ctx, primary)
+	return err
+}
+
+// AreFailing reports whether the last wait failed. New work should then wait first, since its vote would fail.
+func (s *Set) AreFailing() bool { return s.failing.Load() }
+
+// Await follows a commit. It returns once as many standbys that sync have it as the primary waits for, or else with each one's reason.
+func (s *Set) Await(ctx context.Context, primary Primary) (err error) {
+	defer func(caller context.Context) {
+		if caller.Err() == nil {
+			s.failing.Store(err != nil)
+		}
+	}(ctx)
+	var g goal
+	err = primary(ctx, func(ctx context.Context, conn *pgconn.PgConn) (err error) {
+		g, err = s.readGoal(ctx, conn)
+		return err
+	})
+	if err != nil || g.copies == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, sqlstore.DialLimit)
+	defer cancel()
+	results := make(chan error, len(g.servers))
+	for _, b := range g.servers {
+		go func() { results <- b.await(ctx, g) }()
+	}
+	var reasons []error
+	for answers := range g.servers {
+		if reason := <-results; reason != nil {
+			reasons = append(reasons, reason)
+		} else if answers+1-len(reasons) == g.copies {
+			return nil
+		}
+	}
+	// The reasons are not wrapped, or one could be taken for an error of the primary's.
+	return fmt.Errorf("%d of the servers in keelwright_standby must be known to have synced the change, or a failover could lose it: "+
+		"repair or list a standby, or empty synchronous_standby_names to go on without one: %v", g.copies, cmp.Or(errors.Join(reasons...), errTooFew))
+}
+
+var errTooFew = errors.New("too few are listed")
+
+// A goal is what some of the standbys must have.
+type goal struct {
+	copies   int // 0 if nothing need be asked
+	cluster  string
+	position uint64
+	servers  []*server
+}
+
+func (s *Set) readGoal(ctx context.Context, conn *pgconn.PgConn) (g goal, _ error) {
+	copies, err := values(ctx, conn, `SELECT coalesce(substring(lower(names) FROM $$^\s*(?:any|first)?\s*(\d+)\s*\($$)::int, 1)
+		FROM current_setting('synchronous_standby_names') AS names WHERE names <> ''`)
+	if len(copies) == 0 {
+		return g, err
+	}
+	if g.servers, err = s.listed(ctx, conn); g.servers == nil {
+		return g, err
+	}
+	row, err := values(ctx, conn, `SELECT system_identifier, pg_current_wal_flush_lsn() - '0/0' FROM pg_control_system()`)
+	if err != nil {
+		return g, err
+	}
+	_, err = fmt.Sscan(copies[0]+" "+row[0]+" "+row[1], &g.copies, &g.cluster, &g.position)
+	return g, err
+}
+
+// listed returns none if they are trusted. It does not wait for a migration that has locked the list, and may be waiting for a held part.
+func (s *Set) listed(ctx context.Context, conn *pgconn.PgConn) (all []*server, err error) {
+	s.mu.Lock()
+	isDue := time.Since(s.readAt) > listLife || s.AreFailing()
+	s.mu.Unlock()
+	var addresses []string
+	if isDue {
+		addresses, err = values(ctx, conn, `SET LOCAL lock_timeout = '50ms'; SELECT trim(address) FROM keelwright_standby`)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	const undefinedTable, noPrivilege, lockNotAvailable = "42P01", "42501", "55P03"
+	switch e, _ := errors.AsType[*pgconn.PgError](err); {
+	case s.servers == nil:
+		return nil, pgconn.ErrConnClosed
+	case e != nil && (e.Code == undefinedTable || e.Code == noPrivilege):
+		return nil, errUnlisted
+	case e != nil && e.Code == lockNotAvailable && !s.readAt.IsZero():
+		s.readAt = time.Now()
+	case err != nil:
+		return nil, err
+	case isDue:
+		s.keepOnly(addresses)
+	}
+	if s.trusted {
+		return nil, nil
+	} else if len(s.servers) == 0 {
+		return nil, errUnlisted
+	}
+	for _, b := range s.servers {
+		all = append(all, b)
+	}
+	return all, nil
+}
+
+func (s *Set) keepOnly(addresses []string) {
+	s.trusted, s.readAt = slices.Contains(addresses, trusted), time.Now()
+	for address, b := range s.servers {
+		if !slices.Contains(addresses, address) {
+			delete(s.servers, address)
+			b.close()
+		}
+	}
+	for _, address := range addresses {
+		if s.servers[address] == nil && address != trusted {
+			s.servers[address] = newServer(s.config, address)
+		}
+	}
+}
+
+// Close disconnects from them all.
+func (s *Set) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keepOnly(nil)
+	s.servers = nil
+}
+
+// values returns those of all the rows of some statements, as text. They are one message, and so one transaction, even through a pooler.
+func values(ctx context.Context, conn *pgconn.PgConn, statements string) (all []string, _ error) {
+	results, err := conn.Exec(ctx, statements).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	for _, result := range results {
+		for _, value := range slices.Concat(result.Rows...) {
+			all = append(all, string(value))
+		}
+	}
+	return all, nil
+}
