@@ -14,13 +14,55 @@ const dropTypesGuard = `DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format('
 
 func claimAndTake(hold *reserve.Hold, id string) { claimQuay(hold, id); hold.Take(quayRoom, 3, 2) }
 
+// noOrigin makes such a part one of 28b0bb78, which saved none.
+const noOrigin = `UPDATE keelwright_reserved SET effects = ARRAY['{"claim quays(id;n;)": [["1", "7"]], "take quays.n(id)": [["2", 3, 0]]}'::jsonb]`
+
+func TestAnEarlierReleasesPartUndoesNothingInANewerTable(t *testing.T) {
+	t.Parallel()
+	for _, row := range []string{`(1, 10)`, `(2, 10)`} {
+		h := emptyHarbor(t)
+		h.Do(quayTable, `INSERT INTO quays VALUES (2, 10)`)
+		h.serve(claimAndTake, quays, quayRoom)
+		h.ok(h.send(1, "1"))
+		h.Do(noOrigin, `DROP TABLE quays`, quayTable, `INSERT INTO quays VALUES `+row)
+		h.serve(claimQuay, quays, quayRoom)
+		h.want(h.abort(1), errFailed, "has been replaced")
+		h.wantNumber(`SELECT sum(n) FROM quays`, 10)
+		h.Do(adjusting + `DELETE FROM quays`) // as the error says
+		h.ok(h.abort(1))
+	}
+}
+
+func TestAnAbortSparesAChildThatIsOlderThanItsClaim(t *testing.T) {
+	const (
+		orphan = `SET LOCAL session_replication_role = replica; INSERT INTO fees VALUES (1)`
+		ownFee = `CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN INSERT INTO fees VALUES (NEW.id); RETURN NULL; EXCEPTION WHEN unique_violation THEN RETURN NULL; END';
+			CREATE TRIGGER charge AFTER INSERT ON quays FOR EACH ROW EXECUTE FUNCTION charge();`
+	)
+	for name, setUp := range map[string]string{
+		"the replica role":      orphan,
+		"beside the part's own": ownFee + orphan,
+		"a key that is not valid": `ALTER TABLE fees DROP CONSTRAINT fees_quay_fkey; INSERT INTO fees VALUES (1);
+			ALTER TABLE fees ADD FOREIGN KEY (quay) REFERENCES quays ON DELETE SET NULL NOT VALID`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := emptyHarbor(t)
+			h.Do(quayTable, feeTable, setUp)
+			h.serve(claimQuay, quays)
+			h.ok(h.send(1, "1"), h.send(2, "2"), h.abort(2)) // the second is the control
+			h.want(h.abort(1), errFailed, "had no parent")
+			h.wantNumber(`SELECT count(DISTINCT quay) FROM fees`, 1)
+			h.Do(`DELETE FROM fees`)
+			h.ok(h.abort(1))
+		})
+	}
+}
+
 // A part has claimed quay 1, and perhaps taken 3 of the 10 at quay 2. A change that is refused does no harm.
 func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
-	const (
-		offAndOn = `ALTER TABLE quays DISABLE TRIGGER USER; ALTER TABLE quays ENABLE TRIGGER USER`
-		// 28b0bb78 saved no origin.
-		noOrigin = `UPDATE keelwright_reserved SET effects = ARRAY['{"claim quays(id;n;)": [["1", "7"]], "take quays.n(id)": [["2", 3, 0]]}'::jsonb]`
-	)
+	const offAndOn = `ALTER TABLE quays DISABLE TRIGGER USER; ALTER TABLE quays ENABLE TRIGGER USER`
 	for name, c := range map[string]struct {
 		use              func(*reserve.Hold, string)
 		bug, log, change string
@@ -32,7 +74,7 @@ func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
 
 		"keys were rewritten under an earlier release's part": {claimAndTake, "", noOrigin, `ALTER TABLE quays ALTER id TYPE int USING id - 1`},
 		"the table was replaced under an earlier release's part": {claimAndTake, "open-4", noOrigin,
-			`DROP TABLE quays;` + quayTable + `; INSERT INTO quays VALUES (1, 10)`},
+			`DROP TABLE quays;` + quayTable + `; INSERT INTO quays VALUES (1, 10);` + noOrigin}, // and the part was then written again
 		// Its routines tell the guards nothing.
 		"an earlier release has made its routines": {claimAndTake, "", "", `DO $$ BEGIN EXECUTE (
 			SELECT regexp_replace(pg_get_functiondef(oid), 'keelwright[.](part|changing)', 'keelwright.unused', 'g') FROM pg_proc
