@@ -8,8 +8,8 @@
 
 **Cause.** The review ended only the stalled sessions of its own role.
 
-**Fix.** It looks at every role whose sessions it may end. PostgreSQL lets only a superuser end a superuser's, so such a pool needs such an agent.
+**Fix.** It looks at every role whose sessions it may end. PostgreSQL lets only a superuser end a superuser's, so the agent takes the pool's role for that, as it does to commit.
 
-**Test.** `TestAReviewEndsAStalledLoanOfAnotherRole` (`store/postgres`).
+**Test.** `TestAReviewEndsAStalledLoanOfAnotherRole` (`store/postgres`), and `TestRowsAreFreeWithin5sOfAReplicaThatFailsInAStatement` (`verify/e2e/stalls`), whose agent has a superuser's pool.
 
 **Cost.** The review reads the list of roles.

@@ -21,6 +21,14 @@ type session struct {
 // has set, since such a role may neither see nor end the user's own sessions. The argument comes to NULL.
 const sessions = `pg_stat_get_activity(NULLIF(length(set_config('role', 'none', true)), 4))`
 
+// terminate ends a session of those. Only a superuser may end a superuser's, so the store takes that role for the rest of the
+// transaction. It has been granted the role of any pool that it borrows from, since it must finish what that prepares.
+const terminate = `CASE WHEN (SELECT count(set_config('role', r.rolname, true)) FROM pg_roles r
+	WHERE r.oid = usesysid AND r.rolsuper AND pg_has_role(session_user, r.oid, ` + maySetRole + `)) >= 0 THEN pg_terminate_backend(pid) END`
+
+// maySetRole is the word for that in pg_has_role.
+const maySetRole = `CASE WHEN pg_catalog.current_setting('server_version_num')::pg_catalog.int4 < 160000 THEN 'MEMBER' ELSE 'SET' END`
+
 // startInMicros is backend_start, for a connection with the application's settings, in whose DateStyle the driver may read no time.
 const startInMicros = `(extract(epoch FROM backend_start) * 1000000)::bigint`
 
@@ -76,7 +84,7 @@ func (s *Store) spare(ctx context.Context) (_ querier, release func()) {
 func (s *Store) end(ctx context.Context, victim session) (gone bool, err error) {
 	conn, release := s.spare(ctx)
 	defer release()
-	err = conn.QueryRow(ctx, `SELECT count(pg_terminate_backend(pid)) = 0
+	err = conn.QueryRow(ctx, `SELECT count(`+terminate+`) = 0
 		FROM `+sessions+` WHERE pid = $1 AND (backend_xid::text::bigint = $2 OR backend_start = $3)`,
 		victim.pid, victim.xid, victim.started).Scan(&gone)
 	return gone, err

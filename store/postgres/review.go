@@ -17,9 +17,10 @@ import (
 // It also ends a handler's session that has reached [sqlstore.StallLimit], unless that waits for the disk or the standby.
 // It knows the store's sessions by their writing to its tables, and a handler's by its advisory lock as well.
 // A borrowed session has its pool's role, so it looks at each role whose sessions it may end. CASE keeps it from reading pg_locks each time.
-const endStalled = `SELECT pg_terminate_backend(pid) FROM ` + sessions + ` AS a
+const endStalled = `SELECT ` + terminate + ` FROM ` + sessions + ` AS a
 	WHERE CASE WHEN datid = (SELECT oid FROM pg_database WHERE datname = current_database())
-		AND usesysid IN (SELECT r.oid FROM pg_roles r JOIN pg_roles own ON own.rolname = session_user WHERE pg_has_role(own.oid, r.oid, 'USAGE') AND r.rolsuper <= own.rolsuper)
+		AND usesysid IN (SELECT r.oid FROM pg_roles r JOIN pg_roles own ON own.rolname = session_user WHERE pg_has_role(own.oid, r.oid, 'USAGE')
+			AND (NOT r.rolsuper OR pg_has_role(own.oid, r.oid, ` + maySetRole + `)))
 		AND state <> 'idle' AND query_start < now() - $1::text::int * interval '1 ms'
 	THEN EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND mode = 'RowExclusiveLock'
 			AND relation IN ('keelwright_fence'::regclass, 'keelwright_register'::regclass, 'keelwright_floor'::regclass))

@@ -74,8 +74,7 @@ func (s *Store) openingSQL(service string) *workSQL {
 // cannotFinish is a condition that holds if the store could not take the current role, to which a prepared transaction belongs.
 // An application's pool may have roles that its agent lacks.
 func (s *Store) cannotFinish() string {
-	return `NOT pg_catalog.pg_has_role(` + quote(s.login) + `, current_user,
-		CASE WHEN pg_catalog.current_setting('server_version_num')::pg_catalog.int4 < 160000 THEN 'MEMBER' ELSE 'SET' END)`
+	return `NOT pg_catalog.pg_has_role(` + quote(s.login) + `, current_user, ` + maySetRole + `)`
 }
 
 func (s *Store) newWorkSQL(unvetoed string) workSQL {
