@@ -51,3 +51,25 @@ func TestALoanThroughAPoolerIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAJoinedCallIsAdmittedThoughMaintenanceLocksTheClaims(t *testing.T) {
+	admitBeside := func(t *testing.T, maintenance time.Duration) {
+		db := dialect.Database(t)
+		store := open(t, db.DSN, postgres.NoHandler)
+		reindex, err := db.BeginTx(t.Context(), nil)
+		sqltest.Check(t, err)
+		_, err = reindex.Exec(`REINDEX TABLE keelwright_claim`)
+		sqltest.Check(t, err)
+		defer time.AfterFunc(maintenance, func() { _ = reindex.Commit() }).Stop()
+		for _, want := range []bool{true, false} {
+			if isNew, err := store.UseTicket(t.Context(), [32]byte{1}); isNew != want || err != nil {
+				t.Fatalf("UseTicket = %v, %v, want %v", isNew, err, want)
+			}
+		}
+	}
+	t.Run("for half a second", func(t *testing.T) { admitBeside(t, time.Second/2) })
+	t.Run("for longer than a lease", func(t *testing.T) {
+		knownbug.Fails(t, "sql-3305")
+		admitBeside(t, 30*time.Second)
+	})
+}
