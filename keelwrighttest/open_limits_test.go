@@ -81,7 +81,6 @@ func (w silentWork) Discard() {
 
 func TestAServiceStopsInTimeThoughItsStoreIsSilent(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "record-2006")
 	cluster := keelwrighttest.New(t)
 	stop := cluster.Serve(silentStore{openVessel(t)}, "vessel")
 	_, _ = cluster.Dial(cluster.ClientProfile("desk")).Run(patiently(t), func(ctx context.Context) error {

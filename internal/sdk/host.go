@@ -219,6 +219,14 @@ func (h *Host) maintain(ctx context.Context) {
 	for _, w := range h.table.Close(h.now()) {
 		discarding.Go(func() { h.discard(w) })
 	}
-	discarding.Wait()
+	discarded := make(chan struct{})
+	go func() {
+		discarding.Wait()
+		close(discarded)
+	}()
+	select {
+	case <-discarded:
+	case <-time.After(drainTimeout): // a database that does not answer rolls the work back by itself
+	}
 	h.leaseTimer.Stop()
 }
