@@ -60,6 +60,15 @@ func (t *transaction) beforeWrite(ctx context.Context, query string, form writeF
 	}
 }
 
+// checkLookups takes the second count, before the store makes lookups of its own.
+func (t *transaction) checkLookups(ctx context.Context) {
+	var total int64
+	if t.lookups.isCounting && (t.run(ctx, countLookups(&total)) != nil || total > t.lookups.explained) {
+		t.allTraits |= locksRows
+	}
+	t.lookups.isCounting = false
+}
+
 // showsChange reports whether a write has changed every row that it locked, or the vote will find out.
 func (t *transaction) showsChange(form writeForm, result any) bool {
 	counted, ok := result.(sql.Result)
