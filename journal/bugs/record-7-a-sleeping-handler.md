@@ -1,6 +1,6 @@
 # record-7. A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s
 
-**Open.** It is fixed except for a handler that first sleeps in its last tenth of a second. No test shows that, since the stall could not be brought about at will.
+**Open.** It is fixed except for a handler that first sleeps in its last tenth of a second. `TestAHandlerThatSleepsAtTheLastMomentKeepsNoLockPastFiveSeconds` (`store/mysql`) sets that up, and is marked as a known bug. It has not been seen to fail: nine runs beside 16 or 48 sessions that kept entering `SLEEP()` did not bring the stall about.
 
 **How it showed.** The handler was evicted 3.1 s after it began, and the server's `KILL` then stalled for 2 s.
 

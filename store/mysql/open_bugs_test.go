@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
 )
 
 // The control is TestAStandbyAppliesPartsThatChangeATableWithNoPrimaryKey's.
@@ -74,4 +76,29 @@ func TestOtherProgramsLongFormatsLoseNoVoteInACrash(t *testing.T) {
 	if held, err := db.Store().Held(ctx); err != nil || len(held) != parts {
 		t.Errorf("%d of %d parts are held: %v", len(held), parts, err)
 	}
+}
+
+// Other programs keep going in and out of SLEEP(). The control is TestAHandlerThatSleepsIsEvictedBeforeTheVoteDeadline.
+func TestAHandlerThatSleepsAtTheLastMomentKeepsNoLockPastFiveSeconds(t *testing.T) {
+	onlyMariaDB(t, "such stall")
+	dialect := dialect.Apart(t)
+	knownbug.MayFail(t, "record-7")
+	db, req := dialect.Database(t), sqltest.Request(1, "k")
+	store := open(t, db.DSN, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		err := count(ctx, tx, req)
+		time.Sleep(3050 * time.Millisecond)
+		_, _ = tx.ExecContext(context.Background(), `SELECT SLEEP(8)`)
+		return err
+	})
+	began := time.Now()
+	vote := sqltest.Go(func() error { return store.Prepare(t.Context(), req) })
+	time.Sleep(2500 * time.Millisecond)
+	for range 16 {
+		go db.ExecContext(t.Context(), `SELECT SUM(SLEEP(0.000011)) FROM `+sequence(8000))
+	}
+	db.Do(`INSERT INTO counts VALUES ('yard/k', 1)`) // waits for the lock
+	if took := time.Since(began); took > 5*time.Second {
+		t.Errorf("the lock lasted %v", took)
+	}
+	<-vote
 }
