@@ -1,7 +1,9 @@
 package shards
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
@@ -29,20 +31,24 @@ func TestAMoveLeavesAnotherServiceInTheSameStoreWorking(t *testing.T) {
 }
 
 func TestAFirstMoveThatWaitsForADumpHoldsUpNoOtherWork(t *testing.T) {
-	knownbug.Fails(t, "open-33")
-	b := newBank(t, onServer(localdb.Postgres)).split(2)
-	db, c := b.branches[0].(sqlBranch).db, b.dial("desk")
-	dump := must(db.Begin())
-	must(dump.Exec(`LOCK keelwright_fence IN ACCESS SHARE MODE`))
-	shut := make(chan error)
-	go func() { shut <- b.stores[0].(shard.Store).ShutOutReplicas(b.Context()) }()
-	b.eventually("the change waits", func() (waits bool) {
-		check(db.QueryRow(`SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)`).Scan(&waits))
-		return waits
-	})
-	if _, err := c.Commit(b.ctx(), op(customerIn(false)+"/meanwhile")); err != nil {
-		t.Error(err)
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+		t.Run(string(kind), func(t *testing.T) {
+			if kind == localdb.MariaDB {
+				knownbug.Fails(t, "open-33")
+			}
+			b := newBank(t, onServer(kind)).split(2)
+			c, dump := b.dial("desk"), must(b.branches[0].(sqlBranch).db.Begin())
+			defer dump.Rollback()
+			check(dump.QueryRow(`SELECT COUNT(*) FROM keelwright_fence`).Scan(new(int)))
+			shut := make(chan error, 1)
+			go func() { shut <- b.stores[0].(shard.Store).ShutOutReplicas(b.Context()) }()
+			time.Sleep(time.Second) // a slow machine can only make the test miss it
+			if _, err := c.Commit(b.ctx(), op(customerIn(false)+"/meanwhile")); err != nil {
+				t.Error(err)
+			}
+			if err := <-shut; !errors.Is(err, keelwright.ErrConflict) {
+				t.Errorf("the change did not wait for the dump: %v", err)
+			}
+		})
 	}
-	check(dump.Rollback())
-	<-shut
 }
