@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
@@ -83,6 +84,9 @@ func (s *Store) ShutOutReplicas(ctx context.Context) error {
 	if err := s.durably(ctx, &look); err != nil || done {
 		return err
 	}
+	if err := s.awaitFenceUsers(ctx); err != nil {
+		return err
+	}
 	alter.Queue(limitLockWait)
 	alter.Queue(shutOut)
 	err := s.durably(ctx, &alter)
@@ -92,6 +96,21 @@ func (s *Store) ShutOutReplicas(ctx context.Context) error {
 		return sqlwork.ErrFenceKept
 	}
 	return err
+}
+
+// awaitFenceUsers waits for the transactions that have the fence now, and asks for no lock. So no work queues behind a change that waits for a dump.
+func (s *Store) awaitFenceUsers(ctx context.Context) error {
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
+	var users []string
+	for began := time.Now(); time.Since(began) < sqlwork.ShutOutSeconds*time.Second; time.Sleep(20 * time.Millisecond) {
+		err := s.outcomes.QueryRow(ctx, `SELECT array_agg(virtualtransaction) FROM pg_locks WHERE relation = 'keelwright_fence'::regclass
+			AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND coalesce(virtualtransaction = ANY ($1::text[]), true)`, users).Scan(&users)
+		if err != nil || users == nil {
+			return err
+		}
+	}
+	return sqlwork.ErrFenceKept
 }
 
 // Slots implements [shard.Work].
