@@ -7,5 +7,6 @@
 **Cause.** A replica that starts reads the store's identity and its held parts, and each answer now waits until a standby has applied a ticket. They have always waited for a standby that is away.
 
 **Not yet tried.** Let those two answer once the standby has received the write. But the acceptors forget outcomes on the strength of what `Held` leaves out, so that answer would first have to be split in two.
+Nor would those two be enough. A start also reads its marks by `Recover`, to learn that the store is its cluster's, and a review raises floors first. Each would need a second, weaker form that nothing else may use, and one mistake there would bring sql-8 back.
 
 **Test.** `TestAHeldPartIsFoundWhileTheStandbyIsBehind` (`store/mysql`), which is marked as a known bug.

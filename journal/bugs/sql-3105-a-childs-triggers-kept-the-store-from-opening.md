@@ -13,3 +13,5 @@
 **Test.** `TestAStoreOpensAndFinishesItsPartsThoughAGuardAwaitsMigrate` (`store/postgres/reserve`). `TestClaimsGoOnAfterAChildsTriggersAreEnabledAgain` shows what remains, and is marked as a known bug.
 
 **Cost.** That wait for `Migrate`.
+
+**Why the refusal stays.** Take two runs that are the same until a claim's vote. In one, a session in the replica role then adds a child, and no guard runs. The abort can then only delete a committed row, or stay held. Only the table's owner can turn the guard on again.
