@@ -1,7 +1,10 @@
 package shards
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +51,35 @@ func TestAFirstMoveThatWaitsForADumpHoldsUpNoOtherWork(t *testing.T) {
 			}
 			if err := <-shut; !errors.Is(err, keelwright.ErrConflict) {
 				t.Errorf("the change did not wait for the dump: %v", err)
+			}
+		})
+	}
+}
+
+// An open transaction with a fence row stands for a slow handler, in a slot that is not moving. PostgreSQL is the control.
+func TestAMoveDoesNotWaitForASlowPartOfAnotherSlot(t *testing.T) {
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+		t.Run(string(kind), func(t *testing.T) {
+			if kind == localdb.MariaDB {
+				knownbug.Fails(t, "open-34")
+			}
+			b := newBank(t, onServer(kind)).split(2)
+			b.moveOnce()
+			slow := must(b.branches[0].(sqlBranch).db.Begin())
+			defer slow.Rollback()
+			must(slow.Exec(`INSERT INTO keelwright_fence (part, vetoed) VALUES ('` + strings.Repeat("x", 40) + `', FALSE)`))
+			ctx, stop := context.WithCancel(b.ctx())
+			defer stop()
+			m, last := b.mover(), ""
+			m.Report = func(format string, args ...any) {
+				if last = fmt.Sprintf(format, args...); strings.HasPrefix(last, "moved") {
+					stop()
+				} else if kind == localdb.MariaDB && strings.Contains(last, "has not ended") {
+					time.AfterFunc(3*time.Second, stop)
+				}
+			}
+			if err := m.Spread(ctx, 2); !strings.HasPrefix(last, "moved") {
+				t.Errorf("nothing moved: %s: %v", last, err)
 			}
 		})
 	}
