@@ -47,7 +47,7 @@ These are counts, and it was not timed.
 | what | cost |
 | --- | --- |
 | A vote | No byte, sync or round trip. The acceptor appends 56 bytes to a slice, where it wrote 40 to a ring. The service no longer keeps a trail. |
-| A service at work, each second | One short message from each acceptor, and one short record in its log. No part is asked about, where up to 64 were (`TestAMarkCoversCommitsWithoutAQuestionOnlyIfTheStoreCountsItsFailovers`). |
+| A service at work, each second | One short message from each acceptor, and one short record in its log. No part is asked about, where up to 64 were (`TestAMarkCoversCommitsWithoutAQuestionOnlyIfNobodyElseCanWriteToTheStore`). Since [open-8](bugs/open-8-tables-went-back-between-marks.md) that holds only for the embedded store. |
 | An acceptor's memory | One or two seconds of parts: by arithmetic, 17 MB at 150,000 a second |
 | A checkpoint | Nothing for a service that runs, where it wrote 4.6 KB for each. The last seconds of one that is down. |
 | A start, a failover, or an acceptor's restart | One `Confirm` for each commit of the last second or two, where it was 128 at a start |

@@ -9,7 +9,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/word"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -168,7 +167,6 @@ func TestABackupThatLacksAnUpdateIsRefusedAfterACleanStop(t *testing.T) {
 // The test above is the control. To close the store first leaves no last mark, as a crash does.
 func TestABackupThatLacksAnUpdateIsRefusedAfterACrash(t *testing.T) {
 	t.Parallel()
-	knownbug.MayFail(t, "record-1008")
 	cluster, dir := keelwrighttest.New(t), t.TempDir()
 	profile, original := cluster.ServiceProfile("vessel"), openVesselIn(t, dir)
 	service := mustStart(t, profile, original)

@@ -257,12 +257,12 @@ func (c *contest) incarnations() (all []protocol.Incarnation) {
 }
 
 // This is what the rule costs a service at work.
-func TestAMarkCoversCommitsWithoutAQuestionOnlyIfTheStoreCountsItsFailovers(t *testing.T) {
+func TestAMarkCoversCommitsWithoutAQuestionOnlyIfNobodyElseCanWriteToTheStore(t *testing.T) {
 	t.Parallel()
 	const commits = 1000
-	for uncounted, want := range map[bool]int{false: 0, true: commits} {
+	for kind, want := range map[string]int{"private": 0, "counted": commits, "uncounted": commits} {
 		c, data := newContest(1, 1), volume{}
-		c.uncounted = uncounted
+		c.private, c.uncounted = kind == "private", kind == "uncounted"
 		n := c.serveVolume(data, 0)
 		c.heal()
 		backup := maps.Clone(data)

@@ -65,28 +65,22 @@ func TestAServiceThatRestartsWorksOnceALostGroupHasEmptyDisks(t *testing.T) {
 	}
 }
 
-func TestALostCommitIsFoundThoughItsTablesWentBackByAMoment(t *testing.T) {
-	withAndWithout(t, "open-8", func(t *testing.T, betweenSamples bool) {
+// The tables are put back under the process, and its next mark is not yet due.
+func TestNoVoteFollowsTheLossOfACommitUnderARunningProcess(t *testing.T) {
+	withAndWithout(t, "open-8", func(t *testing.T, lost bool) {
 		c, data := afterADeath(1)
-		n, lost := c.serveVolume(data, 0), uint32(0)
+		n, earlier, next := c.serveVolume(data, 0), nthPart(1), nthPart(2)
 		p := n.Machine.(*participant.Participant)
-		if c.heal(); betweenSamples {
-			lost = 1
+		c.heal()
+		if c.accept(earlier, c.acceptors...); !lost {
+			data[seriesOf(earlier)] = 1
 		}
-		for i := range uint32(3) {
-			part := nthPart(i)
-			c.offer(c.acceptors[0], n, part)
-			p.Prepared(c.now, part, nil)
-			p.SyncBegan()
-			p.Synced(c.now)
-			c.hand(c.acceptors[0], n, protocol.Decision{ID: part.ID, Outcome: protocol.Committed})
-			if p.Finished(c.now, part, true); i != lost {
-				data[seriesOf(part)] = 1
-			}
-		}
-		c.loses = func(protocol.Message) bool { return true }
-		if c.pass(time.Second); n.hasEveryKey() {
-			t.Error("a commit is lost, and its key is free")
+		c.offer(c.acceptors[0], n, next)
+		data[seriesOf(next)] = 1
+		p.Prepared(c.now, next, nil)
+		c.heal()
+		if p.Synced(c.now); c.untilAYes() == lost {
+			t.Errorf("whether a commit is lost is %t, and so is whether the next part gets a vote", lost)
 		}
 	})
 }

@@ -235,7 +235,7 @@ func TestALostCommitIsFoundThoughItsTablesWentBackBetweenTwoMarks(t *testing.T) 
 			}
 		}
 		c.loses = func(protocol.Message) bool { return true }
-		if c.pass(time.Second); n.hasEveryKey() == lost || n.marker.reads > commits/8 {
+		if c.pass(time.Second); n.hasEveryKey() == lost || n.marker.reads > commits+1 {
 			t.Errorf("whether commits are lost is %t, and whether a key is free is %t, after %d questions", lost, n.hasEveryKey(), n.marker.reads)
 		}
 	}

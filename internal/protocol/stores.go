@@ -87,6 +87,7 @@ type (
 		Lacks   SeriesID    // if not 0, it has served, and its store lacks something that this writer wrote
 		Failing bool        // the store does not answer, so another replica would serve better
 		Doubted Epochs      // its mark covers no commit of these, since it lacks a part there whose outcome it awaits
+		Awaited bool        // a write waits for this count to be on disk. An earlier release answers sooner
 
 		// These differ for each acceptor. An earlier release leaves them 0.
 		Check  uint32 // rises whenever it wants [Commits]

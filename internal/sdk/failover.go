@@ -37,6 +37,13 @@ func CountFailovers(ctx context.Context, count func() uint64) {
 	}
 }
 
+// OwnData is [CountFailovers] for a store whose data nothing can change while it is open. A wrapper's count withdraws that.
+func OwnData(ctx context.Context) {
+	if f, ok := ctx.Value(failoversKey{}).(*failovers); ok {
+		f.counted.Store(true)
+	}
+}
+
 // CountSomeFailovers is [CountFailovers] for a store that may also go back without knowing it.
 func CountSomeFailovers(ctx context.Context, count func() uint64) {
 	if f, ok := ctx.Value(failoversKey{}).(*failovers); ok {

@@ -1,13 +1,17 @@
 # open-8. Tables that went back by less than a second were never noticed
 
-**Open.** What remains is a restore under a running service that loses under 20 ms, or whose process dies within a second. `TestALostCommitIsFoundThoughItsTablesWentBackByAMoment` shows the first. The rest is fixed.
+**Open.** Every such loss is now found, but the service works for up to a second first, or two if the replica that made the commit is frozen. `TestNoVoteFollowsTheLossOfACommitUnderARunningProcess` shows that.
 
 **How it showed.** The review of the limits put PostgreSQL's rows back under a running service.
 
-**Cause.** A store that counts its failovers was not asked about commits, and had lost no mark.
+**Cause.** A store that counts its failovers was not asked about commits, and had lost no mark. A first fix looked for two commits in every 20 ms, which missed shorter losses, and those of a replica that died.
 
-**Fix.** Such a restore loses every commit of a stretch of time. So after each mark the process confirms the first and the last commit of every 20 ms. A restore that loses less than that, in the middle of a busy interval, still goes unnoticed, and so does one whose process dies before its next mark. We did not try confirming every commit, which is a query each in the reservation store.
+**Fix.** A mark covers a commit only if the store still has that once the mark is written (`participant/watch.go`). A process looks for its own commits with its next mark, and for its replicas' when the acceptors list them. When a replica dies, the next one looks at once. A part that is found held is looked for again. Only the embedded store is exempt, since nobody else can write to it.
 
-**Tests.** `TestALostCommitIsFoundThoughItsTablesWentBackBetweenTwoMarks`, and the planted bug `no-commit-sampled`.
+To treat these lists as a newcomer does would have refused keys for a moment at each of another replica's aborts. So a missing part holds nothing up until it is known to have committed.
 
-**Cost.** Up to 100 reads a second. The service still works for up to a second after such a restore.
+**What was not built.** To give no vote at all, a process would have to fetch a majority's lists, and look for every part in them, before each vote. That is two more round trips and a flush. The inspection can also queue behind maintenance that waits for the very part, which would then hold its locks until its deadline.
+
+**Tests.** `TestALostCommitIsFoundThoughItsTablesWentBackByAMoment`, `TestALostCommitIsFoundThoughAnotherReplicaAppliedIt`, and `TestAProcessFindsThatItsStoreHasLostACommit`, which again allows one second. The planted bugs are `shared-store-trusted`, `own-commit-unwatched` and `held-part-watched-once`.
+
+**Cost.** One `Confirm` for each commit, or two with several replicas, off the commit's path. The SQL stores answer up to 256 in one inspection. Each acceptor sends one replica the last two seconds' ids, every second. It was not timed.

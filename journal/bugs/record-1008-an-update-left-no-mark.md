@@ -1,15 +1,17 @@
 # record-1008. A backup that lacked any number of updates was served
 
-**Open.** What remains is the last five seconds before a crash, which `TestABackupThatLacksAnUpdateIsRefusedAfterACrash` shows. The rest is fixed.
+**Fixed.**
 
 **How it showed.** The outside check of clients' records emptied an account by `Update`, and restored a backup thirty seconds later.
 
 **Cause.** Only transactions raised the mark.
 
-**Fix.** An idle process raises it every five seconds, and every process once more as it stops. That covers plain SQL too, which a hook in `Update` would not. The last five seconds before a crash, and writes while the service is not served, leave no record, and the guarantees say so.
+**Fix.** While its service is served, `Update` returns only once a majority has synced a mark that was raised after it (`participant/outside.go`). For other writes, an idle process raises its mark every five seconds, and every process once more as it stops.
 
-No check can find the loss of plain SQL, or of a write while the service is not served: the backup and the acceptors are the same whether or not it was made. A served `Update` could wait until a majority had a later mark. That was not built, since it would make a write to one store fail whenever the acceptors are away.
+An acceptor used to answer a count before it had synced that, and took ten posts a second from a session. So such a post says that a write waits for it, in a last byte that `9d016a19` does not read. An acceptor of that release makes updates slow, and can lose the count in a power cut.
 
-**Tests.** `TestABackupOfAServiceWithoutTransactionsIsRefused`, `TestABackupThatLacksAnUpdateIsRefusedAfterACleanStop`, and the planted bug `idle-mark-not-raised`.
+**What no check can find.** Take a backup, and let the service crash. In one history the application had made a write by plain SQL, or by an `Update` while nothing served the store. In the other it had not. The backup and the acceptors have the same bytes in both, and the second is a plain crash, which must need no operator.
 
-**Cost.** A synced write every five seconds. A copy of an idle store, or a standby that has stalled, needs a word even if it lacks only marks.
+**Tests.** `TestABackupThatLacksAnUpdateIsRefusedAfterACrash`, `TestABackupIsRefusedOnceAWriteOutsideTransactionsIsOnRecord` and `TestABackupOfAServiceWithoutTransactionsIsRefused`. The planted bugs are `idle-mark-not-raised` and `update-recorded-unsynced`.
+
+**Cost.** A served `Update` takes a round trip and an acceptor's sync more, which concurrent ones share. It waits while no majority is in reach. An idle process makes a synced write every five seconds, so a copy of an idle store needs a word even if it lacks only marks.

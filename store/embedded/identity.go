@@ -3,8 +3,10 @@ package embedded
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
 )
 
@@ -13,7 +15,7 @@ const identityService, identityKey = "\x00store", "identity"
 
 // Identity implements [keelwright.Store].
 func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
-	keelwright.CountFailovers(ctx, func() uint64 { return 0 }) // it cannot go back while it is open
+	sdk.OwnData(ctx)
 	sdk.FollowVerdicts(ctx, verdicts{db})
 	value, err := db.Get(identityService, identityKey)
 	if value == nil && err == nil {
@@ -32,4 +34,23 @@ func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 		return 0, err
 	}
 	return binary.BigEndian.Uint64(value), nil
+}
+
+func (v verdicts) Served(services []string, by *sdk.Recorder) {
+	for _, name := range services {
+		v.db.recorders.Store(protocol.WholeService(name), by)
+	}
+}
+
+// putOnRecord follows an update.
+func (db *DB) putOnRecord(ctx context.Context, service string) error {
+	by, served := db.recorders.Load(protocol.WholeService(service))
+	if !served {
+		return nil
+	}
+	if err := by.(*sdk.Recorder).Record(ctx); err != nil {
+		return fmt.Errorf("%w: the update is in this store, so do not repeat it, but the acceptors have yet to hear of it, "+
+			"and would serve a backup that lacks it: %w", keelwright.ErrUnknown, err)
+	}
+	return nil
 }

@@ -72,6 +72,9 @@ var identityBugs = []bug{
 	{"idle-mark-not-raised", "A service without transactions leaves no mark of its other writes.", []edit{
 		{protocol, " || s.admitted && !s.worked && p.Now >= s.idleAt\n", "\n\ts.idleAt = p.Now + idleLookInterval\n"},
 	}},
+	{"update-recorded-unsynced", "A write outside transactions is confirmed before its mark is on the acceptors' disks.", []edit{
+		{protocol, "if s.post.Awaited {", "if false {"},
+	}},
 	{"count-written-twice", "A count whose first write may have taken effect covers the commits since.", []edit{
 		{protocol, "s.skipped += 2", ""},
 	}},
@@ -105,8 +108,8 @@ var identityBugs = []bug{
 	{"late-commit-covered-unseen", "A mark covers what an acceptor that has never been asked proposes.", []edit{
 		{protocol, "return !slices.Contains(s.leaders, i)", "return false"},
 	}},
-	{"uncounted-store-trusted", "A store that tells of no failovers is not asked about its commits.", []edit{
-		{protocol, "!s.counted || slices", "slices"},
+	{"shared-store-trusted", "A store that others can write to is not asked about its replicas' commits.", []edit{
+		{protocol, "p.askRoutinely(from, m.Position)", "l.coverable = m.Position"},
 	}},
 	{"one-group-frees-keys", "A key is called free before every group has shown its commits.", []edit{
 		{protocol, "s.complete = !incomplete && ", "s.complete = "},
@@ -127,7 +130,7 @@ var identityBugs = []bug{
 		{protocol, "(!p.isFirstOnAWord(view) || p.everyGroupHasListed())", "true"},
 	}},
 	{"doubts-free-keys", "A key is called free while a part that the store lacks may yet commit.", []edit{
-		{protocol, "s.complete && len(s.doubts) == 0", "s.complete"},
+		{protocol, "s.complete && len(s.doubts) == len(s.watch.lacked)", "s.complete"},
 	}},
 	{"commits-not-inherited", "Neither a successor nor a new disk is given the commits that no mark covers.", []edit{
 		{protocol, "bd.inherit(m.Commits)", "bd.inherit(nil)"},
@@ -165,8 +168,11 @@ var identityBugs = []bug{
 	{"held-part-covered", "A mark covers a commit that the store has yet to apply, which a logical dump loses.", []edit{
 		{protocol, "p.noteUnapplied(missing.Held)", "p.noteUnapplied(nil)"},
 	}},
-	{"no-commit-sampled", "Tables that go back between two marks are never noticed.", []edit{
-		{protocol, "s.samples.note(p.Now, part)", ""},
+	{"own-commit-unwatched", "A process does not look for its own commits with its next mark.", []edit{
+		{protocol, "\t\tp.noteApplied(s)\n", ""},
+	}},
+	{"held-part-watched-once", "A commit is covered because its part was once found held.", []edit{
+		{protocol, "\t\tp.watchHeld(missing.Held)\n", ""},
 	}},
 	{"doubt-covered", "A mark covers a part that the store is known to lack.", []edit{
 		{protocol, "s.doubted = doubted", "_ = doubted"},

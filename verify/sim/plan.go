@@ -12,6 +12,7 @@ import (
 // seeds altogether, because a run with every fault in it only ever shows the shallowest bugs.
 type plan struct {
 	uncounted bool // the stores do not promise to tell of their failovers
+	private   bool // or they also promise that nobody else writes to them
 
 	size               int   // of a group
 	laterSizes         []int // of the groups after the first, if they differ

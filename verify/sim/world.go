@@ -80,7 +80,7 @@ func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 			w.size = 6
 		}
 	}
-	w.uncounted = seed%4 == 3
+	w.uncounted, w.private = seed%4 == 3, seed%4 == 2
 	if seed >= FirstLostWritesSeed {
 		w.withLostWrites()
 	} else if seed >= FirstResumeSeed {

@@ -24,8 +24,8 @@
 //  3. It posts that it is serving, and reads a majority's record again before it works; see [SecondLook]. Of two that do
 //     so at once, at least one sees the other.
 //     That lets it finish transactions. It begins none until it has read a majority of every group.
-//  4. It goes on looking for the others' marks, and for its own before it raises that again. If its store does not tell
-//     of failovers, it also looks for each commit before its mark covers that.
+//  4. It goes on looking for the others' marks, and for its own before it raises that again. If others can write to
+//     its store, it also looks for each commit before its mark covers that.
 //
 // A process that lacks something stops. If it has served, it first disputes the name, so that the others stop too,
 // and a restart does not forget it. One that has been superseded gets no work until it has asked again, and

@@ -49,8 +49,11 @@ const (
 	// idleLookInterval is how often a store that has no work has its mark checked and raised.
 	idleLookInterval = 5 * time.Second
 
-	// sampleInterval is far less than it takes to back a store up and to restore it; see samples.go.
-	sampleInterval = 20 * time.Millisecond
+	// maxWatched bounds the outcomes that are remembered while no mark can be raised. The acceptors still list the rest.
+	maxWatched = 1 << 18
+
+	// maxCount is where a process draws a new mark, before its count can overflow.
+	maxCount = 1 << 31
 
 	// probeAfter is how long a store that is full of prepares may be silent, before we find out whether its handlers are just slow.
 	probeAfter = 100 * time.Millisecond

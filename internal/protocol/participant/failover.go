@@ -13,8 +13,11 @@ type failover struct {
 	former     protocol.Epoch // its last mark before, whose count it may not have posted
 }
 
-// CountsFailovers promises that [Participant.FailedOver] will be called. The store is then not asked about every commit.
+// CountsFailovers promises that [Participant.FailedOver] will be called.
 func (p *Participant) CountsFailovers() { p.sharing.counted = true }
+
+// OwnsItsData also promises that nobody else can write to the store. It is then not asked about every commit; see watch.go.
+func (p *Participant) OwnsItsData() { p.sharing.counted, p.sharing.private = true, true }
 
 // FailedOver says that the store's calls have begun to reach another server. It must come before the result of any that did.
 func (p *Participant) FailedOver() {

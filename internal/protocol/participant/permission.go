@@ -46,17 +46,21 @@ func (p *Participant) MayBegin() bool {
 // that seems free may be one that it has lost.
 func (p *Participant) HasEveryKey() bool {
 	s := p.sharing
-	return s == nil || p.MayBegin() && s.complete && len(s.doubts) == 0 && !p.failed
+	return s == nil || p.MayBegin() && s.complete && len(s.doubts) == len(s.watch.lacked) && !p.failed
 }
 
 // uncheckedGroup returns a group that may have commits, and has not passed a test.
 func (p *Participant) uncheckedGroup(passed func(protocol.GroupID) bool) (_ protocol.GroupID, found bool) {
 	for _, g := range p.Layout().Groups {
-		if g.Stage != protocol.Joining && g.Stage != protocol.Retired && !passed(g.ID) {
+		if hasARecord(g) && !passed(g.ID) {
 			return g.ID, true
 		}
 	}
 	return 0, false
+}
+
+func hasARecord(g protocol.Group) bool {
+	return g.Stage != protocol.Joining && g.Stage != protocol.Retired
 }
 
 func (s *sharing) hasChecked(g protocol.GroupID) bool { return slices.Contains(s.groups, g) }

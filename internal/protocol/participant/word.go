@@ -31,13 +31,14 @@ func (p *Participant) passOverGivenUp(view identity.View) {
 		s.checkAfresh() // another group has shown us a process of which we did not know
 	}
 	s.givenUp = givenUp
-	s.unchecked = slices.DeleteFunc(s.unchecked, func(part protocol.Part) bool {
+	passOver := func(part protocol.Part) bool {
 		if p.isNeighbours(part) || !first && !givenUp.Has(part.ID.Epoch) { // the first may have had no room for its series
 			return false
 		}
 		delete(s.seen, part)
 		return true
-	})
+	}
+	s.unchecked, s.watch.due = slices.DeleteFunc(s.unchecked, passOver), slices.DeleteFunc(s.watch.due, passOver)
 }
 
 // giveUpEpochs decides what our mark says. Once we have posted that we serve, that can only grow.
