@@ -16,8 +16,8 @@ type Verdicts interface {
 	// LacksNothing comes when the store may begin work for some of its services.
 	LacksNothing(services []string)
 	// LossAccepted comes before that, if an operator has accepted whatever it has lost; see [identity.Tenure.Rank].
-	// One that is moving to another cluster has most likely lost nothing.
-	LossAccepted(services []string, rank uint64, moving bool)
+	// It is whole if it moves to another cluster, and the operator has said that it is no backup.
+	LossAccepted(services []string, rank uint64, whole bool)
 }
 
 type verdictsKey struct{}

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // A consumer that uses the ledger as an outbox trims each entry once it has sent it.
@@ -178,25 +177,6 @@ func TestAServiceThatLacksNothingHidesNoOthersLossFromAConsumer(t *testing.T) {
 	}
 }
 
-// The store is a backup. One consumer had read two entries before the restore, and the other only one.
-func TestOneConsumersReadingMakesNoOtherSkipAnEntryAfterAMove(t *testing.T) {
-	story := func(t *testing.T, reads bool) {
-		db := open(t, servedBackup(t), nil)
-		if record(t, db, "b"); reads {
-			consume(t, db, 2)
-		}
-		verdicts{db}.LossAccepted(yard, 1, true)
-		if err := db.TrimLedger(3); !errors.Is(err, ErrLedgerLost) {
-			t.Errorf("a position from before the restore passes over a new entry, with the error %v", err)
-		}
-	}
-	t.Run("control", func(t *testing.T) { story(t, false) })
-	t.Run("the other reads first", func(t *testing.T) {
-		knownbug.Fails(t, "core-3103")
-		story(t, true)
-	})
-}
-
 func TestAPositionFromBeforeARestoreTrimsNoNewEntry(t *testing.T) {
 	story := func(t *testing.T, idle bool) {
 		db := open(t, servedBackup(t), nil)
@@ -211,8 +191,20 @@ func TestAPositionFromBeforeARestoreTrimsNoNewEntry(t *testing.T) {
 		}
 	}
 	t.Run("control", func(t *testing.T) { story(t, false) })
-	t.Run("another service lacks nothing", func(t *testing.T) {
-		knownbug.Fails(t, "core-3104")
-		story(t, true)
-	})
+	t.Run("another service lacks nothing", func(t *testing.T) { story(t, true) })
+}
+
+func TestTrimmingGoesOnOnceEveryServiceIsServedOrRetired(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		db := open(t, servedBackup(t), nil)
+		if (verdicts{db}).LacksNothing([]string{"port"}); retired {
+			db.retired = yard
+		} else {
+			verdicts{db}.LacksNothing([]string{"port", "yard"}) // under a new credential
+		}
+		record(t, db, "b")
+		if check(t, db.TrimLedger(3)); consume(t, db, 1) != "" {
+			t.Errorf("whether yard has retired is %t, and the entries were not trimmed", retired)
+		}
+	}
 }

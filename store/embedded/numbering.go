@@ -3,7 +3,6 @@ package embedded
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +22,7 @@ type numbering struct {
 	unchecked uint64 // the first index since such an Open, or 0
 	unread    uint64 // the first of those that no consumer has come to from before them
 
-	// The same Open's index for each credential's services, since only one of them may have lost anything.
+	// The same Open's index for each service, since only one of them may have lost anything.
 	uncheckedFor map[uint32]uint64
 
 	// For the leap whose note comes next.
@@ -54,9 +53,7 @@ var (
 
 func noteSeries(name string) uint64 { return uint64(identity.NamedMark("the ledger: "+name, 0).Series) }
 
-func credentialTag(services []string) uint32 {
-	return crc32.ChecksumIEEE(fmt.Append(nil, slices.Sorted(slices.Values(services))))
-}
+func serviceTag(name string) uint32 { return crc32.ChecksumIEEE([]byte("[" + name + "]")) }
 
 // verdicts implements [sdk.Verdicts].
 type verdicts struct{ db *DB }
@@ -64,16 +61,20 @@ type verdicts struct{ db *DB }
 func (v verdicts) LacksNothing(services []string) {
 	v.db.mu.Lock()
 	defer v.db.mu.Unlock()
-	v.db.tellLedger(checkedSeries, credentialTag(services))
+	for _, name := range services {
+		v.db.tellLedger(checkedSeries, serviceTag(name))
+	}
 }
 
-func (v verdicts) LossAccepted(services []string, rank uint64, moving bool) {
+func (v verdicts) LossAccepted(services []string, rank uint64, whole bool) {
 	v.db.mu.Lock()
 	defer v.db.mu.Unlock()
-	if moving {
+	if whole {
 		v.db.tellLedger(movedSeries, 1)
 	} else {
-		v.db.tellLedger(lostSeries, credentialTag(services))
+		l := &v.db.ledger
+		since := func(name string) uint64 { return l.uncheckedSince(serviceTag(name)) }
+		v.db.tellLedger(lostSeries, serviceTag(slices.MinFunc(services, func(a, b string) int { return cmp.Compare(since(a), since(b)) })))
 	}
 	v.db.tellLedger(drawnSeries, rand.Uint32())
 	v.db.tellLedger(leapSeries, uint32(min(rank, maxRank)))
@@ -100,7 +101,7 @@ func (l *ledger) take(note keelwright.Epoch, cp *checkpoint) bool {
 	case readSeries:
 		l.unread = l.last + 1
 	case lostSeries:
-		l.from = cmp.Or(l.uncheckedFor[note.Number], l.unchecked, l.last+1)
+		l.from = l.uncheckedSince(note.Number)
 	case movedSeries: // or a consumer would get some entries twice, though nothing was lost
 		l.from = max(cmp.Or(l.unchecked, l.last+1), l.unread)
 	case drawnSeries:
@@ -112,6 +113,10 @@ func (l *ledger) take(note keelwright.Epoch, cp *checkpoint) bool {
 	}
 	l.saveChecks(cp)
 	return true
+}
+
+func (n *numbering) uncheckedSince(tag uint32) uint64 {
+	return cmp.Or(n.uncheckedFor[tag], n.unchecked, n.last+1)
 }
 
 func (l *ledger) leap(to uint64, cp *checkpoint) {
