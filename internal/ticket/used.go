@@ -50,5 +50,8 @@ type Ledger interface {
 // Memory is the longest time between two uses of a ticket that could both pass the check.
 const Memory = 2*MaxSkew + time.Second
 
+// Record is the value of a claim that stands for a used ticket. An empty one would move with a shard's keys.
+const Record = "t"
+
 // Key names a call in a [Ledger].
 func (c Call) Key() [32]byte { return sha256.Sum256(c.covered) }

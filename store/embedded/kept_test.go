@@ -98,3 +98,29 @@ func TestEachServiceOfAStoreKeepsItsKeysForItsOwnRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestATicketIsUsedOnceThroughACrashAndThenExpires(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	db := open(t, fs, nil)
+	want := func(when string, key byte, wantNew bool) {
+		t.Helper()
+		if isNew, err := db.UseTicket(t.Context(), [32]byte{key}); isNew != wantNew || err != nil {
+			t.Fatalf("%s, UseTicket = %t, %v", when, isNew, err)
+		}
+	}
+	run := func(minutes int) {
+		for range minutes {
+			check(t, db.flush())
+			db.age.since = time.Now().Add(-time.Minute)
+			check(t, db.ExpireClaims(t.Context(), time.Second))
+		}
+	}
+	want("at first", 1, true)
+	db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)
+	want("after a crash", 1, false)
+	want("for another ticket", 2, true)
+	run(2)
+	want("two minutes later", 1, false)
+	run(1)
+	want("once no replica would admit it", 1, true)
+}

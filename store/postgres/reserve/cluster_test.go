@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,6 +95,11 @@ func TestATicketCannotBeUsedAgainAtAnotherReplica(t *testing.T) {
 		return nil
 	}, keelwright.ReadYourWrites())
 	h.ok(err)
+	within(20*time.Second, func() bool { // until the work's name is free again
+		_, _, err = replicas[1].Admit(t.Context(), ticket, "POST /book")
+		return !errors.Is(err, keelwright.ErrElsewhere)
+	})
+	h.want(err, keelwright.ErrReplayed, "")
 	h.wantNumber(freeOnAurora, 9)
 }
 

@@ -50,6 +50,7 @@ type Store struct {
 	batcher *batcher
 	janitor *janitor
 	history *sql.DB // one more connection, while old parts are being confirmed
+	tickets *sql.DB
 	config  *pgx.ConnConfig
 	clock   sqlwork.Clock
 }
@@ -91,11 +92,18 @@ func Open(ctx context.Context, connString string, handler Handler, opts ...Optio
 	}
 	janitor := startJanitor(config, program)
 	s := &Store{handler: handler, program: program, config: config, janitor: janitor, batcher: startBatcher(config, program, janitor)}
-	s.history = stdlib.OpenDB(*config)
-	s.history.SetMaxOpenConns(1)
-	s.history.SetConnMaxIdleTime(time.Second)
+	s.history, s.tickets = whileNeeded(config, 1), whileNeeded(config, ticketConnections)
 	_, _ = s.Held(ctx) // reads the log, so that the first votes need not wait for that; if it fails, the next call tries again
 	return s, nil
+}
+
+// whileNeeded returns a pool that keeps no connection idle for long.
+func whileNeeded(config *pgx.ConnConfig, size int) *sql.DB {
+	db := stdlib.OpenDB(*config)
+	db.SetMaxOpenConns(size)
+	db.SetMaxIdleConns(size)
+	db.SetConnMaxIdleTime(time.Second)
+	return db
 }
 
 // Migrate creates the store's tables, and the routines and triggers that it generates from the declarations. Their
@@ -117,5 +125,5 @@ func (s *Store) Close() error {
 	s.batcher.close()
 	s.janitor.close()
 	s.program.standbys.Close()
-	return s.history.Close()
+	return errors.Join(s.history.Close(), s.tickets.Close())
 }

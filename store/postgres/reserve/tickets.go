@@ -1,0 +1,30 @@
+package reserve
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/keelwright/keelwright/internal/ticket"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// ticketConnections are open only while calls join.
+const ticketConnections = 4
+
+var _ ticket.Ledger = (*Store)(nil)
+
+// UseTicket is for [keelwright.Service.Admit]. The record is a claim, and expires like one. It waits for no flush, since
+// the try's own vote makes one.
+func (s *Store) UseTicket(ctx context.Context, key [32]byte) (isNew bool, err error) {
+	ctx, release := sqlstore.Linger(ctx)
+	defer release()
+	result, err := s.tickets.ExecContext(ctx, fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = off;
+		INSERT INTO %s.keelwright_claim VALUES (pg_catalog.decode('%x', 'hex'), '%s', %d) ON CONFLICT DO NOTHING`,
+		s.program.schema, key, ticket.Record, sqlwork.TicketStamp))
+	if err != nil {
+		return false, fmt.Errorf("reserve: %w", err)
+	}
+	inserted, err := result.RowsAffected()
+	return inserted == 1, err
+}
