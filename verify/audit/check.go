@@ -444,7 +444,7 @@ func (c *checker) checkLock(tx *transaction, service string, from, to time.Durat
 	wait := c.waited(from, to, n)
 	c.slowestLock = max(c.slowestLock, wait)
 	if wait > goodSpell {
-		c.fail(locksFreed, tx.Tx, "%s held its lock for %v, the last %v with a majority%s", service, to-from, wait, c.machineDuring(to-wait, to))
+		c.fail(locksFreed, tx.Tx, "%s held its lock for %v, the last %v with a majority%s", service, to-from, wait, c.describeSeries(tx, from, to, n)+c.machineDuring(to-wait, to))
 	} else if c.onlyEven(tx.At) {
 		c.checkNeedless(tx, noFrozenLock, "kept its lock", from, to, n)
 	} else {

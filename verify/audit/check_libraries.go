@@ -137,13 +137,20 @@ func (c *checker) checkLibraryLookup(e event, outcomes map[string]string) {
 }
 
 // checkReplyTime expects an answer of some kind in time, unless the caller, the application or its agent was stopped.
-// A run is not timed, since it returns only once the application's own function has.
+// A run returns only once its function has. So it also gets the time that its script sleeps, and is not timed if whatever that may call was stopped.
 func (c *checker) checkReplyTime(e event) {
-	if e.Work == "run" || e.At-e.Since <= e.Wait+replySlack {
+	limit, needed := e.Wait+replySlack, []string{e.Node, e.Peer + appSuffix, e.Peer + agentSuffix, network}
+	if e.Work == "run" {
+		limit += e.Sleeps
+		for _, service := range e.Callees {
+			needed = append(needed, service, service+appSuffix, service+agentSuffix)
+		}
+	}
+	if e.At-e.Since <= limit {
 		return
 	}
 	fs := c.during(e.Since, e.At)
-	if !slices.ContainsFunc([]string{e.Node, e.Peer + appSuffix, e.Peer + agentSuffix, network}, func(node string) bool { return fs[fault{down, node, ""}] }) {
+	if !slices.ContainsFunc(needed, func(node string) bool { return fs[fault{down, node, ""}] }) {
 		c.fail(answered, e.Tx, "%s's %s was %s after %v, with a limit of %v%s", e.Peer, e.Work, e.Result, e.At-e.Since, e.Wait, c.machineDuring(e.Since, e.At))
 	}
 }

@@ -59,6 +59,13 @@ func TestLibraryRules(t *testing.T) {
 		{"a later try is refused", func(r *record) { r.more = []event{retry(refused, "")} }, errorIsFinal},
 		{"no answer within the limit", func(r *record) { r.answer.At = 22 * second }, answered},
 		{"from a paused agent", func(r *record) { r.answer.At, r.faults = 22*second, "10 s-agent down; 21 s-agent up" }, ""},
+		{"or to a run", func(r *record) { r.answer.At, r.answer.Work = 22*second, "run" }, answered},
+		{"whose function sleeps", func(r *record) {
+			r.answer.At, r.answer.Work, r.answer.Sleeps = 22*second, "run", sleepsIn(scriptOf(action{"script": scriptOf(action{"ms": 1500})}))
+		}, ""},
+		{"or calls a paused application", func(r *record) {
+			r.answer.At, r.answer.Work, r.answer.Callees, r.faults = 22*second, "run", []string{"z"}, "10 z-app down; 21 z-app up"
+		}, ""},
 		{"a slow lookup", func(r *record) { r.more = []event{slowLookup} }, answered},
 		{"no outcome at the end", func(r *record) { r.more = []event{lookup(unknown)} }, answered},
 		{"a lock is kept", func(r *record) { r.more = []event{lock} }, locksFreed},

@@ -2,39 +2,45 @@
 
 package main
 
-import "regexp"
+import (
+	"regexp"
+	"slices"
+)
 
-// A mark says that an open bug breaks one rule of one scenario. The checker knows nothing of marks. A report
-// counts those violations under the bug's id, so that a run fails only for something new.
-type mark struct{ scenario, rule string }
+// A mark says that an open bug breaks some rules of some scenarios, in violations that have its own words. The checker
+// knows nothing of marks. A report counts those violations under the bug's id, so that a run fails only for something new.
+type mark struct {
+	bug              string
+	symptom          *regexp.Regexp
+	rules, scenarios []string
+}
 
 const knownLabel = "KNOWN BUG"
 
-// A symptom keeps a mark to the violations whose words are those of its bug.
-type symptom struct {
-	bug    string
-	detail *regexp.Regexp
+var knownBugs = []mark{
+	{"check-10", regexp.MustCompile(withAMemberAway), []string{noNeedlessWait}, []string{
+		"long-absence", "long-absence-5", "sql-long-absence", "agent-long-absence", "minority-and-service", "agent-unsent",
+	}},
+	{"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended"), []string{answeredTypo}, []string{"groups"}},
+	{"open-24", regexp.MustCompile(inAnOlderSeries), []string{locksFreed, answered, answeredTypo, noFrozenLock, noNeedlessWait}, []string{
+		"chaos-and-bad-disks-4", "chaos-and-bad-disks-6", "resumed-4", "resumed-6",
+	}},
+	{"open-34", regexp.MustCompile("to end, with"), []string{keepsRunning}, []string{"mariadb-shards-kills"}},
 }
 
-var bareMajorityWaits = symptom{"check-10", regexp.MustCompile(withAMemberAway)}
-
-var knownBugs = map[mark]symptom{
-	{"long-absence", noNeedlessWait}:         bareMajorityWaits,
-	{"long-absence-5", noNeedlessWait}:       bareMajorityWaits,
-	{"sql-long-absence", noNeedlessWait}:     bareMajorityWaits,
-	{"agent-long-absence", noNeedlessWait}:   bareMajorityWaits,
-	{"minority-and-service", noNeedlessWait}: bareMajorityWaits,
-	{"agent-unsent", noNeedlessWait}:         bareMajorityWaits,
-	{"groups", answeredTypo}:                 {"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended")},
-	{"mariadb-shards-kills", keepsRunning}:   {"open-34", regexp.MustCompile("to end, with")},
+// countedBugs are those that any scenario may meet. The rules count their waits, under these names.
+var countedBugs = map[string]string{
+	excusedVetoes: "core-14", excusedSilence: "open-28", excusedLookups: "record-8", excusedTypos: "open-21", unansweredTypos: "open-21",
 }
 
 // sortOut returns the violations that no mark covers, and counts the others by bug.
 func sortOut(scenario string, all []violation) (fresh []violation, known map[string]int) {
 	known = map[string]int{}
 	for _, x := range all {
-		if s, marked := knownBugs[mark{scenario, x.promise}]; marked && s.detail.MatchString(x.detail) {
-			known[s.bug]++
+		if i := slices.IndexFunc(knownBugs, func(m mark) bool {
+			return slices.Contains(m.scenarios, scenario) && slices.Contains(m.rules, x.promise) && m.symptom.MatchString(x.detail)
+		}); i >= 0 {
+			known[knownBugs[i].bug]++
 		} else {
 			fresh = append(fresh, x)
 		}

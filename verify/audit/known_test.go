@@ -14,12 +14,14 @@ func TestEveryMarkNamesAScenarioAndAKnownIssue(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for m, s := range knownBugs {
-		if !slices.ContainsFunc(scenarios, func(sc scenario) bool { return sc.name == m.scenario }) {
-			t.Errorf("there is no scenario %s", m.scenario)
+	for _, m := range knownBugs {
+		for _, name := range m.scenarios {
+			if !slices.ContainsFunc(scenarios, func(sc scenario) bool { return sc.name == name }) {
+				t.Errorf("there is no scenario %s", name)
+			}
 		}
-		if !strings.Contains(string(readme), "["+s.bug+"]") {
-			t.Errorf("%s is not among the known issues, so remove its mark from %s", s.bug, m.scenario)
+		if !strings.Contains(string(readme), "["+m.bug+"]") {
+			t.Errorf("%s is not among the known issues, so remove its mark from %s", m.bug, m.scenarios)
 		}
 	}
 }

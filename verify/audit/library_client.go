@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,18 @@ func scriptOf(actions ...action) string {
 	text, err := json.Marshal(actions)
 	must(err)
 	return string(text)
+}
+
+var sleepAction = regexp.MustCompile(`"ms\\*":(\d+)`)
+
+// sleepsIn adds up the sleeps of a script, and of those inside it.
+func sleepsIn(script string) (sum time.Duration) {
+	for _, found := range sleepAction.FindAllStringSubmatch(script, -1) {
+		ms, err := strconv.Atoi(found[1])
+		must(err)
+		sum += time.Duration(ms) * time.Millisecond
+	}
+	return sum
 }
 
 // A libraryRun is a row of a ledger: one run of the place-th of the writes that a call made for a booking.
@@ -191,6 +204,7 @@ func (c *client) anyService() string { return c.services()[rand.N(len(c.Stores))
 func (c *client) callLibrary(ctx context.Context, booking string, wait time.Duration) event {
 	e := event{Kind: called, Peer: c.anyService(), Booking: booking, Call: fmt.Sprintf("%016x", rand.Uint64()), Since: now(), Wait: wait}
 	request, services := c.libraryRequest(booking, e.Call, e.Peer)
+	e.Callees, e.Sleeps = services, sleepsIn(fmt.Sprint(request["script"]))
 	reply, ok := c.askLibrary(ctx, e.Peer, request, wait)
 	e.Work, e.Keyed, e.Tx, e.Repeated, e.Result = request["op"].(string), request["key"] != nil, reply.Tx, reply.Repeated, committed
 	if failure := reply.Error; !ok {

@@ -246,8 +246,10 @@ func judge(dir string) (report string, passed bool) {
 	v := check(events, s)
 	fresh, known := sortOut(s.Scenario, v.violations)
 	passed = len(fresh) == 0
-	if n := v.counts[excusedVetoes]; n > 0 {
-		known["core-14"] = n
+	for waits, bug := range countedBugs {
+		if n := v.counts[waits]; n > 0 {
+			known[bug] += n
+		}
 	}
 
 	var b strings.Builder

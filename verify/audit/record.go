@@ -35,6 +35,7 @@ type event struct {
 	Text    string            `json:",omitempty"`
 	Starved *starvation       `json:",omitempty"`
 	Wait    time.Duration     `json:",omitempty"` // how long the caller was willing to wait
+	Sleeps  time.Duration     `json:",omitempty"` // in the function of a library's run
 	Count   int               `json:",omitempty"`
 	Left    int               `json:",omitempty"`
 

@@ -123,8 +123,9 @@ type need struct {
 	mayBeLost bool          // the caller gave only an id, and a bad disk may have been the last to know of it
 	noFirst   bool          // the caller gave only an id, and the service that it names does not exist
 
-	wholeGroup bool // a store has contradicted the acceptors
-	unsaved    bool // nobody has been told the outcome, so after a majority's restart every service must be heard
+	everyMember bool // even in a group of four or six
+	wholeGroup  bool // a store has contradicted the acceptors
+	unsaved     bool // nobody has been told the outcome, so after a majority's restart every service must be heard
 }
 
 // due returns when P4 falls due for a wait that began at from.
@@ -184,7 +185,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 			}
 		}
 		whole := even || len(names) == len(group)
-		if !ok || !fs.talkToAll(n.asker, names) || (n.noFirst || n.wholeGroup) && !whole {
+		if !ok || !fs.talkToAll(n.asker, names) || (n.noFirst || n.wholeGroup) && !whole || n.everyMember && len(names) < len(group) {
 			continue
 		}
 		present, wanted := 0, len(n.services)
@@ -226,9 +227,21 @@ func (tl *timeline) majorityRestarted(group []*member, from, to time.Duration) b
 			}
 		}
 		slices.Sort(restarts)
-		return len(restarts) > len(group)/2 &&
-			!slices.ContainsFunc(tl.catchUps, func(t time.Duration) bool { return restarts[0] < t && t < restarts[len(group)/2] })
+		return len(restarts) > len(group)/2 && !tl.caughtUpBetween(group, restarts[0], restarts[len(group)/2])
 	})
+}
+
+// caughtUpBetween reports whether a group caught up with a restart. Either status said so, or nobody had been away for
+// long or lost a disk, and all the members then had the five seconds that the guarantees ask for.
+func (tl *timeline) caughtUpBetween(group []*member, restart, to time.Duration) bool {
+	if anyBetween(tl.catchUps, restart, to) {
+		return true
+	}
+	return !slices.ContainsFunc(group, func(m *member) bool {
+		return !tl.hasDisk(m, 0, to) || slices.ContainsFunc(tl.outages, func(o outage) bool {
+			return (o.node == m.name || o.peer == m.name) && o.mayStart < to-goodSpell && o.mayEnd > restart-goodSpell && o.mayEnd-o.mayStart > goodSpell
+		})
+	}) && tl.due(restart+restartTime, need{minted: restart, everyMember: true}) < to
 }
 
 // hasDisk reports whether the member has kept its disk since a given time, or caught up.

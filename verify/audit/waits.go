@@ -25,6 +25,7 @@ const (
 	unansweredTypos = "lookups for a service that does not exist, after a majority restarted"
 	// excusedSilence counts the waits that would have been needless if no majority had restarted.
 	excusedSilence = "waits for a service after a majority restarted"
+	excusedLookups = "lookups that waited for a bad disk"
 )
 
 // epochOf drops the digest from an id.
@@ -36,10 +37,25 @@ func (c *checker) minted(tx *transaction) time.Duration {
 	if tx.Tx == "" { // Begin failed
 		return tx.Since
 	}
-	if c.onlyEven(tx.At) { // no service makes up for a disk there, so the guarantees' own dating applies
-		return c.epochs[epochOf(tx.Tx)]
-	}
 	return max(tx.Since, c.epochs[epochOf(tx.Tx)])
+}
+
+const inAnOlderSeries = ", in a series from before a disk was lost"
+
+// describeSeries marks out a wait in an even group that would be in time, were its transaction as old as the first id of its series.
+func (c *checker) describeSeries(tx *transaction, from, to time.Duration, n need) string {
+	series, _, _ := strings.Cut(tx.Tx, "-")
+	opened := n.minted
+	for epoch, seen := range c.epochs {
+		if strings.HasPrefix(epoch, series+"-") {
+			opened = min(opened, seen)
+		}
+	}
+	lost := c.lastLoss(n.minted)
+	if n.minted = opened; c.onlyEven(tx.At) && opened < lost && c.waited(from, to, n) <= goodSpell {
+		return inAnOlderSeries
+	}
+	return ""
 }
 
 // waited returns how much of a wait came after P4's conditions were met.
@@ -69,6 +85,10 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	}
 	if c.mayNeverKnow(tx, e) {
 		c.counts[unansweredTypos]++
+		// The client waits five seconds before it says why, so that is due just after them.
+		if c.waited(e.Since+repeatGap, e.At, need{asker: e.Node, minted: c.minted(tx)}) > goodSpell {
+			c.fail(answeredTypo, tx.Tx, "%s had not been told after %v that its first service does not exist", e.Node, e.At-e.Since)
+		}
 		return
 	}
 	n := need{asker: e.Node, services: tx.services(), minted: c.minted(tx)}
@@ -79,7 +99,7 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	}
 	wait := c.waited(from, e.At, n)
 	if wait <= goodSpell && strictly > goodSpell {
-		c.counts["lookups that waited for a bad disk"]++
+		c.counts[excusedLookups]++
 	}
 	if n.first == noSuchService { // P4 asks that every participant can talk, and this one cannot
 		before := max(wait, c.waited(from, e.At, withFewest(n)))
@@ -94,7 +114,8 @@ func (c *checker) checkWait(tx *transaction, e event) {
 		c.checkNeedless(tx, noNeedlessWait, fmt.Sprint(e.Kind, " ", e.Result), from, e.At, n)
 		return
 	}
-	c.fail(ruleFor(tx, answered), tx.Tx, "%s %s %s after %v, the last %v with a majority%s", e.Node, e.Kind, e.Result, e.At-from, wait, c.machineDuring(e.At-wait, e.At))
+	c.fail(ruleFor(tx, answered), tx.Tx, "%s %s %s after %v, the last %v with a majority%s", e.Node, e.Kind, e.Result, e.At-from, wait,
+		c.describeSeries(tx, from, e.At, n)+c.machineDuring(e.At-wait, e.At))
 }
 
 // mayNeverKnow reports a lookup that got no answer, of an id whose first service does not exist, when a majority had
@@ -156,7 +177,7 @@ func (c *checker) checkNeedless(tx *transaction, rule, what string, from, to tim
 		if whole.wholeGroup = true; c.waited(from, to, whole) <= goodSpell {
 			present = withAMemberAway
 		}
-		c.fail(ruleFor(tx, rule), tx.Tx, "%s %s after %v, the last %v %s%s", n.asker, what, to-from, wait, present, c.machineDuring(to-wait, to))
+		c.fail(ruleFor(tx, rule), tx.Tx, "%s %s after %v, the last %v %s%s", n.asker, what, to-from, wait, present, c.describeSeries(tx, from, to, n)+c.machineDuring(to-wait, to))
 	}
 }
 

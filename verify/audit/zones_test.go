@@ -19,6 +19,7 @@ func TestAnEvenGroupIsExcusedLess(t *testing.T) {
 		{"and one more acceptor", frozen + "11 a2 down", "", ""},
 		{"or a majority has restarted", frozen + "11 a2 booted; 11 a3 booted", "", ""},
 		{"a bad disk is needed", held + "9 a0 down; 11 a1 disk-lost", locksFreed, ""},
+		{"or was lost before the transaction, in its epoch", held + "8 c begun tx=t0; 8.1 c told aborted tx=t0; 9 a0 down; 9.5 a1 disk-lost", locksFreed, locksFreed},
 		{"or is not", held + "11 a1 disk-lost", locksFreed, locksFreed},
 		{"a lookup has no service to ask", typoLookup + "9 a0 down", "", answeredTypo},
 	} {
@@ -26,5 +27,19 @@ func TestAnEvenGroupIsExcusedLess(t *testing.T) {
 			expectViolations(t, parse(t, three+c.record), settings{Retention: time.Minute}, c.odd)
 			expectViolations(t, parse(t, four+c.record), settings{Retention: time.Minute}, c.even)
 		})
+	}
+}
+
+func TestOnlyAWaitInASeriesFromBeforeALossIsPutDownToIt(t *testing.T) {
+	const held = "0 a0 joined; 0 a1 joined; 0 a2 joined; 0 a3 joined; 9 a0 down; 10 c begun tx=s-2-t1; 10.2 s locked tx=s-2-t1; 20 s released aborted tx=s-2-t1;"
+	for record, want := range map[string]int{
+		"8 d begun tx=s-1-t0; 9.5 a1 disk-lost":     1,
+		"8 d begun tx=other-1-t0; 9.5 a1 disk-lost": 0,
+		"8 d begun tx=s-1-t0; 7.5 a1 disk-lost":     0,
+		"8 d begun tx=s-1-t0":                       0,
+	} {
+		if _, known := sortOut("resumed-4", check(parse(t, held+record), settings{}).violations); known["open-24"] != want {
+			t.Errorf("%s: counted %v, want %d", record, known, want)
+		}
 	}
 }
