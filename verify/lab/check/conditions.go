@@ -203,6 +203,18 @@ func (c *Conditions) longest(tx keelwright.ID, span Span, began history.Time, ta
 	return longest
 }
 
+// longestRun returns the longest unbroken time within the span for which the process that made a recording was not stopped.
+func (c *Conditions) longestRun(r *history.Recording, span Span) (longest time.Duration) {
+	var last time.Duration
+	for _, ph := range c.groups[0].phases {
+		if last += max(0, min(ph.End, span.End).Sub(max(ph.Start, span.Start))); ph.stopped[r.Process] {
+			last = 0
+		}
+		longest = max(longest, last)
+	}
+	return longest
+}
+
 // heldBefore returns for how long the condition had held at the end of the span, for a
 // transaction that began at its start.
 func (c *Conditions) heldBefore(tx keelwright.ID, span Span, talkers []talker) time.Duration {

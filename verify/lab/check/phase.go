@@ -10,7 +10,8 @@ import (
 // A phase lasts from one fault's start or end until the next.
 type phase struct {
 	Span
-	majorities []acceptorSet // those whose members run, can sync, and can talk to each other
+	stopped    map[string]bool // by process
+	majorities []acceptorSet   // those whose members run, can sync, and can talk to each other
 	// reaches has, for each process, the acceptors that it can talk to. After those it has for each
 	// process the ones that can also answer it within SettleLimit; see [Conditions.awaitingAnswer].
 	reaches []acceptorSet
@@ -56,7 +57,7 @@ func (c *Conditions) phase(acceptors []int, span Span) phase {
 		}
 	}
 
-	ph := phase{Span: span, reaches: make([]acceptorSet, len(c.run.Processes))}
+	ph := phase{Span: span, stopped: stopped, reaches: make([]acceptorSet, len(c.run.Processes))}
 	for i, p := range c.run.Processes {
 		for a, process := range acceptors {
 			acceptor := c.run.Processes[process].Name

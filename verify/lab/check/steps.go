@@ -9,12 +9,15 @@ import (
 
 // The rules for steps, results and keys.
 var (
-	Lease          = Rule{"P4", "lease"}               // work that is never prepared loses its locks within SettleLimit
+	Lease          = Rule{"P4", "lease"}               // work that is never prepared loses its locks within LeaseLimit
 	Results        = Rule{"steps", "results"}          // what a service applies is the run whose result the client got
 	ReadYourWrites = Rule{"steps", "read-your-writes"} // a client that asked returns only after every service has the outcome
 	OncePerKey     = Rule{"steps", "once-per-key"}     // one transaction commits under a key, and every try is told of that one
 	RowsMoved      = Rule{"shards", "rows-moved"}      // each row is in one shard, with all that was ever applied to it
 )
+
+// LeaseLimit is how long the guarantees let unprepared work keep its locks, whatever becomes of the client and the acceptors.
+const LeaseLimit = 3 * time.Second
 
 // workOrKey judges the events of some work, or of a key.
 func (c *Checker) workOrKey(events []history.Event) {
@@ -31,8 +34,8 @@ func (c *Checker) workOrKey(events []history.Event) {
 		if last := &events[len(events)-1]; last.Sighting == history.Closed {
 			open.End = last.At
 		}
-		if d := c.conditions.longest(first.Tx, open, first.At, []talker{c.conditions.alone(first.Recording)}); c.note(d) {
-			c.violate(Lease, "%v kept the lock of work that was not prepared through %v in which it and a majority could talk", first.Service, d)
+		if d := c.conditions.longestRun(first.Recording, open); d > LeaseLimit+c.run.Skew {
+			c.violate(Lease, "%v kept the lock of work that was not prepared through %v in which it ran", first.Service, d)
 		}
 	}
 }

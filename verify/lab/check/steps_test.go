@@ -26,8 +26,9 @@ func TestSteps(t *testing.T) {
 		{"a read before", commit(step(1.35, history.Applied, 0)), nil, ReadYourWrites},
 		{"one transaction under a key", []history.Event{step(1, history.Keyed, 7), step(2, history.Keyed, 7)}, nil, Rule{}},
 		{"two", []history.Event{step(1, history.Keyed, 7), step(2, history.Keyed, 7), step(3, history.Keyed, 8)}, nil, OncePerKey},
-		{"a lease that runs out", []history.Event{step(1, history.Opened, 0), step(5.9, history.Closed, 0)}, nil, Rule{}},
-		{"one that runs out late", []history.Event{step(1, history.Opened, 0), step(6.1, history.Closed, 0)}, nil, Lease},
+		{"a lease that runs out", []history.Event{step(1, history.Opened, 0), step(3.9, history.Closed, 0)}, nil, Rule{}},
+		{"one that runs out late", []history.Event{step(1, history.Opened, 0), step(4.1, history.Closed, 0)}, nil, Lease},
+		{"though no majority is left", []history.Event{step(1, history.Opened, 0), step(4.1, history.Closed, 0)}, []history.Fault{fault("pause", 2, 8, "a0", "a1")}, Lease},
 		{"or never", []history.Event{step(1, history.Opened, 0)}, nil, Lease},
 		{"or late in a paused service", []history.Event{step(1, history.Opened, 0), step(9, history.Closed, 0)}, []history.Fault{fault("pause", 2, 8, "s0")}, Rule{}},
 	} {
