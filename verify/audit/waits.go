@@ -85,8 +85,7 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	}
 	if c.mayNeverKnow(tx, e) {
 		c.counts[unansweredTypos]++
-		// The client waits five seconds before it says why, so that is due just after them.
-		if c.waited(e.Since+repeatGap, e.At, need{asker: e.Node, minted: c.minted(tx)}) > goodSpell {
+		if c.waited(e.Since, e.At, need{asker: e.Node, minted: c.minted(tx)}) > goodSpell {
 			c.fail(answeredTypo, tx.Tx, "%s had not been told after %v that its first service does not exist", e.Node, e.At-e.Since)
 		}
 		return
