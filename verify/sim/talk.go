@@ -18,7 +18,12 @@ const (
 	worstSyncTime = 200 * ms
 )
 
-func usable(l *netfault.Link) bool { return !l.Cut && l.Loss <= worstLoss && l.Jitter <= worstJitter }
+// worstRoundTrip is the guarantees' own bound, which holds by itself, and so on a link that loses nothing.
+const worstRoundTrip = 600 * ms
+
+func usable(l *netfault.Link) bool {
+	return !l.Cut && (l.Loss <= worstLoss && l.Jitter <= worstJitter || l.Loss == 0 && 2*(l.Delay+l.Jitter) <= worstRoundTrip)
+}
 
 func (p *process) working() bool {
 	return p.up() && !p.paused && p.heldUntil <= p.w.now && !p.diskFails && p.syncTime <= worstSyncTime
