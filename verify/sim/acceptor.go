@@ -30,9 +30,11 @@ type acceptor struct {
 	dirty   bool
 	syncing bool
 
-	replaces  *acceptor // the machine whose place it takes, if any
-	bad       bool      // its disk has been harmed, and it has not caught up
-	soundFrom int       // the first of boots since it was last harmed
+	replaces  *acceptor     // the machine whose place it takes, if any
+	bad       bool          // its disk has been harmed, and it has not caught up
+	soundFrom int           // the first of boots since it was last harmed
+	wholeFrom int           // and since it was last emptied or damaged, which an old disk is not
+	lostAt    time.Duration // when that was
 
 	memory            memory // as its latest boot began
 	toResume, resumed bool   // its next boot, or this one, is that one again

@@ -9,7 +9,7 @@ import (
 
 // A service that contradicts the acceptors may be right, because one of their disks is bad, or wrong, because its
 // store was restored or its credential lies. A bare majority cannot tell which, and waits for the others. That is the
-// one wait that P4 is excused here, and only once a member of that majority has heard such an answer.
+// symptom of [waitsForADispute], but only once a member of that majority has heard such an answer.
 
 // noteShown notes what an acceptor hears from a service, honest or not, of how a transaction must end.
 func (w *world) noteShown(to *process, m protocol.Message) {

@@ -14,15 +14,21 @@ const FirstEvenSeed = 10_000_000_000
 
 func (g *group) even() bool { return quorum.Even(len(g.members)) }
 
-// owedByEvenGroup is P4 for an even group. It takes a majority of disks that have lost nothing since the series opened, and
-// excuses nothing for a service, whether that is away, restored or lying, unless the abort is presumed.
+// owedByEvenGroup is P4 for an even group. It takes a majority of disks that have not been emptied or damaged since the transaction began.
+// No service may hold it up, whether that is away, restored or lying, unless the abort is presumed.
 func (w *world) owedByEvenGroup(g *group, x wait) time.Duration {
 	earliest, series := protocol.Never, x.t.ID.Epoch.Series
 	abstains := func(a *acceptor) bool {
 		if series.Group() != g.id {
 			return a.bad // it may have yet to copy the list
 		}
-		return !a.soundIn(series) || w.emptyVolumes && w.incarnations[series][a.member] == 0
+		switch {
+		case a.soundIn(series):
+			return w.emptyVolumes && w.incarnations[series][a.member] == 0 && w.stopsClock(waitsForAnEarlierLoss, g, x)
+		case a.wholeFrom == 0 || a.bootedSince(a.wholeFrom, series):
+			return w.stopsClock(waitsBesideAnOldDisk, g, x)
+		}
+		return a.lostAt >= x.t.mintedAt || w.stopsClock(waitsForAnEarlierLoss, g, x)
 	}
 	for _, members := range g.subsets(g.majority()) {
 		if slices.ContainsFunc(members, abstains) {
@@ -32,7 +38,7 @@ func (w *world) owedByEvenGroup(g *group, x wait) time.Duration {
 		for _, a := range members {
 			since = max(since, w.talkingToAll(a.process, members))
 		}
-		if w.needsEveryService(g, x.t) {
+		if w.needsEveryService(g, x) {
 			since = max(since, w.servicesTalkingSince(x.t, members))
 		}
 		earliest = min(earliest, since)

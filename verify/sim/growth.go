@@ -154,7 +154,9 @@ func (w *world) switchOff(g *group) {
 	w.count(groupsRetired)
 	g.owedAtTheEnd = map[waitKey]time.Duration{}
 	for _, x := range w.waits(w.now) {
-		g.owedAtTheEnd[x.key()] = w.owedBy(g, x)
+		for x.unmarked = range len(w.marked) + 1 {
+			g.owedAtTheEnd[x.key()] = w.owedBy(g, x)
+		}
 	}
 	g.disksLostAtTheEnd = map[protocol.SeriesID]int{}
 	for series := range w.incarnations {

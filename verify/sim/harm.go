@@ -85,7 +85,10 @@ func (a *acceptor) markBad() {
 	a.group.apartAt = a.w.now
 }
 
+func (a *acceptor) markLost() { a.wholeFrom, a.lostAt = len(a.boots), a.w.now }
+
 func (a *acceptor) wipe() {
+	a.markLost()
 	a.w.logf("FAULT %s is wiped", a.name)
 	a.w.count(disksWiped)
 	a.archive = newMemArchive()
@@ -93,6 +96,7 @@ func (a *acceptor) wipe() {
 }
 
 func (a *acceptor) loseArchive() {
+	a.markLost()
 	a.w.logf("FAULT %s loses its archive", a.name)
 	a.w.count(archivesLost)
 	a.archive, a.records = newMemArchive(), nil
@@ -100,6 +104,7 @@ func (a *acceptor) loseArchive() {
 
 // damage flips a bit or removes a file.
 func (a *acceptor) damage() {
+	a.markLost()
 	w, names := a.w, a.fs.names()
 	a.fs, a.records = a.fs.clone(), nil
 	if len(names) == 0 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -170,4 +171,14 @@ func (h *hostile) Tick(protocol.Time) protocol.Time                          { r
 // mayHaveTwoOutcomes reports whether a lie may have met a bad disk.
 func (w *world) mayHaveTwoOutcomes(t *transaction) bool {
 	return t.exposed && !w.restores && (w.losesWrites || w.hadBadDisk)
+}
+
+func (w *world) noteSecondOutcome(t *transaction, outcome protocol.Outcome) {
+	bug := splitByALie
+	if w.losesWrites {
+		bug = changedAfterLostWrites
+	}
+	if t.firstOfTwo = cmp.Or(t.firstOfTwo, t.saved, outcome); t.firstOfTwo != outcome {
+		w.violateAs(bug, t, "%v was saved as %v, and now as %v", t.ID, t.firstOfTwo, outcome)
+	}
 }

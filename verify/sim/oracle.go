@@ -28,23 +28,25 @@ type oracle struct {
 
 type transaction struct {
 	protocol.Submit
-	*stepped      // nil unless it has steps or results
-	number    int // among the world's
-	mintedAt  time.Duration
-	custody   custody
-	hostile   bool               // a hostile peer made it up
-	stuck     string             // a service whose every prepare of it hangs
-	takes     time.Duration      // to prepare, at its first service
-	exposed   bool               // a hostile service may take part in it
-	presumed  bool               // a disk has accepted its abort as such
-	wasVetoed bool               // by some store
-	reached   bool               // some store was asked to prepare it
-	votes     map[string][2]bool // by service: whether it ever voted no, and yes
-	ballots   map[protocol.Ballot]*acceptance[protocol.Outcome]
-	vetoed    acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
-	shown     [protocol.Expired]uint16     // by outcome, the members to which its services have shown it; see disputes.go
-	saved     protocol.Outcome
-	holders   []holders // each time that F+1 sound disks have accepted an outcome in one ballot
+	*stepped       // nil unless it has steps or results
+	number     int // among the world's
+	mintedAt   time.Duration
+	custody    custody
+	hostile    bool               // a hostile peer made it up
+	stuck      string             // a service whose every prepare of it hangs
+	takes      time.Duration      // to prepare, at its first service
+	exposed    bool               // a hostile service may take part in it
+	presumed   bool               // a disk has accepted its abort as such
+	wasVetoed  bool               // by some store
+	reached    bool               // some store was asked to prepare it
+	votes      map[string][2]bool // by service: whether it ever voted no, and yes
+	ballots    map[protocol.Ballot]*acceptance[protocol.Outcome]
+	vetoed     acceptance[protocol.Outcome] // the abort that ballot 0 may carry beside its commit
+	shown      [protocol.Expired]uint16     // by outcome, the members to which its services have shown it; see disputes.go
+	saved      protocol.Outcome
+	firstOfTwo protocol.Outcome // takes the place of saved, once it may have two outcomes
+	bugs       []string         // the known ones that it has met
+	holders    []holders        // each time that F+1 sound disks have accepted an outcome in one ballot
 }
 
 type holders struct {
@@ -96,8 +98,13 @@ func (x *acceptance[T]) add(a *acceptor, s protocol.SeriesID, b protocol.Ballot)
 
 // soundIn reports whether the disk has lost nothing since the boot that a series names.
 func (a *acceptor) soundIn(s protocol.SeriesID) bool {
+	return a.soundFrom == 0 || a.bootedSince(a.soundFrom, s)
+}
+
+// bootedSince reports whether a series names one of the acceptor's boots from the given one on.
+func (a *acceptor) bootedSince(first int, s protocol.SeriesID) bool {
 	incarnations := a.w.incarnations[s]
-	return a.soundFrom == 0 || s.Group() == a.group.id && len(incarnations) > 0 && slices.Contains(a.boots[a.soundFrom:], incarnations[a.member])
+	return s.Group() == a.group.id && len(incarnations) > 0 && slices.Contains(a.boots[first:], incarnations[a.member])
 }
 
 // tellable reports whether F+1 disks have held an outcome, on its own or in a list.
@@ -332,6 +339,7 @@ func (w *world) save(t *transaction, outcome protocol.Outcome) {
 		}
 	}
 	if w.mayHaveTwoOutcomes(t) {
+		w.noteSecondOutcome(t, outcome)
 		return
 	}
 	if outcome == protocol.Committed && len(t.Ops) == 0 && !t.exposed {

@@ -36,6 +36,7 @@ func (w *world) replace(old, spare *acceptor) {
 	spare.boots, spare.snapshots, spare.switchedOff = slices.Clone(old.boots), []disk{spare.disk.clone()}, false
 	old.markBad()
 	spare.markBad()
+	spare.markLost()
 	w.inflict(fault{name: "kill", processes: []*process{old.process}, kill: true}, w.between(ms, 3*time.Second))
 
 	// As the real operator does, this one repeats the news only until the new machine serves.

@@ -25,6 +25,7 @@ type world struct {
 	events   virtual.Events
 	trace    io.Writer
 	counters Counters
+	marked   markSet
 
 	processes []*process
 	groups    []*group
@@ -70,7 +71,7 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
-	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, oracle: newOracle()}
+	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, marked: knownBugs, oracle: newOracle()}
 	if w.plan = drawPlan(w.dice); seed >= FirstResizedSeed {
 		seed -= FirstResizedSeed
 		w.withOtherSizes(w.dice)
