@@ -3,6 +3,7 @@
 package main
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -27,7 +28,7 @@ func TestSlice(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sc := scenarios[slices.IndexFunc(scenarios, func(sc scenario) bool { return sc.name == "slice" })]
+	sc := scenarioNamed("slice")
 	s := sc.complete(freshSeed(), 200)
 	play(binary, dir, s, sc.script)
 	report, passed := judge(dir)
@@ -65,5 +66,23 @@ func TestACopyOfAStoreIsNotServedBesideItsOriginal(t *testing.T) {
 	})
 	if report, passed := judge(dir); !passed {
 		t.Fatal(report)
+	}
+}
+
+func TestTheSampleHasEveryKindOfStore(t *testing.T) {
+	sampled := map[string]bool{library: true} // which is PostgreSQL behind an agent
+	for _, name := range sample {
+		s := scenarioNamed(name).complete(sampleSeed, sampleRate)
+		for _, kind := range s.Stores {
+			if kind == "mariadb" && s.MySQL {
+				kind = "mysql"
+			}
+			sampled[kind] = true
+		}
+	}
+	for _, kind := range append(slices.Collect(maps.Keys(stores)), "mysql") {
+		if !sampled[kind] {
+			t.Errorf("no scenario of the sample has a store of the kind %s", kind)
+		}
 	}
 }

@@ -7,6 +7,7 @@
 //
 //	go run ./verify/audit                      # every scenario, with fresh seeds
 //	go run ./verify/audit -run chaos -seed 42  # the same faults again; the timing will differ
+//	go run ./verify/audit -sample              # what scripts/test runs
 //	go run ./verify/audit -check DIR           # check a kept record
 package main
 
@@ -98,7 +99,15 @@ func auditAll() error {
 	// Turn it on before you change a rule. See journal/audit-findings.md.
 	keep := flag.Bool("keep", false, "keep the records of scenarios that pass too")
 	list := flag.Bool("list", false, "only print the names of the scenarios")
+	onlySample := flag.Bool("sample", false, "run only the scenarios that scripts/test does, with its seed and rate")
 	flag.Parse()
+	scenarios := scenarios
+	if *onlySample {
+		scenarios, *seed, *rate = nil, cmp.Or(*seed, sampleSeed), sampleRate
+		for _, name := range sample {
+			scenarios = append(scenarios, scenarioNamed(name))
+		}
+	}
 	if *list {
 		for _, sc := range scenarios {
 			fmt.Println(sc.name)
@@ -159,8 +168,12 @@ func auditAll() error {
 		if !selected.MatchString(sc.name) {
 			continue
 		}
-		if sc.StartsEarlier && noEarlier != nil {
-			fmt.Printf("NOT RUN: %s: %v.\n", sc.name, noEarlier)
+		lack := sc.lack()
+		if sc.StartsEarlier {
+			lack = cmp.Or(lack, noEarlier)
+		}
+		if lack != nil {
+			fmt.Printf("NOT RUN: %s: %v.\n", sc.name, lack)
 			leftOut++
 			continue
 		}

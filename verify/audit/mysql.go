@@ -3,7 +3,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,9 +55,6 @@ func (r *rig) say(text string) string {
 func (r *rig) sayCommand(home string, args []string) []string {
 	if !r.MySQL || !strings.HasPrefix(args[0], "mariadb") {
 		return args
-	}
-	if os.Getenv(mysqlPrograms) == "" {
-		panic(abandon{fmt.Errorf("this scenario needs MySQL: set %s to what scripts/install-mysql prints", mysqlPrograms)})
 	}
 	said := []string{filepath.Join(os.Getenv(mysqlPrograms), "mysqld")}
 	for _, option := range args[1:] {
