@@ -71,7 +71,7 @@ func TestAThreadedPythonApplicationKeepsUpOnSeveralCores(t *testing.T) {
 func loadPython(t *testing.T, command ...string) float64 {
 	const rate, seconds = 400, 15
 	cluster, server := keelwrighttest.New(t), must(localdb.New(localdb.Postgres, "max_connections=200", "max_prepared_transactions=200"))
-	t.Cleanup(func() { server.Close() })
+	t.Cleanup(func() { server.CloseOrKeep(t.Failed()) })
 	db := must(server.Open(""))
 	must(db.Exec(`CREATE TABLE counts (k text PRIMARY KEY, n int); CREATE TABLE leased (n int)`))
 	db.Close()

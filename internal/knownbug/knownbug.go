@@ -67,8 +67,8 @@ func runAlone(t *testing.T) (output []byte, verdict string) {
 		t.Fatal(err)
 	}
 	child := exec.Command(program, args...)
-	child.Env = append(os.Environ(), showBugs+"=1")
-	child.WaitDelay = time.Second // for a server that the test left holding its output
+	child.Env = append(os.Environ(), showBugs+"=1", "KEELWRIGHT_KEPT=") // an expected failure keeps no databases
+	child.WaitDelay = time.Second                                       // for a server that the test left holding its output
 	output, _ = child.CombinedOutput()
 	if found := regexp.MustCompile(`(?m)^ *--- (\w+): ` + regexp.QuoteMeta(t.Name()) + ` \(`).FindSubmatch(output); found != nil {
 		verdict = string(found[1])

@@ -32,7 +32,7 @@ func TestMariaDBKeepsItsCommitsWhenKilledAtTheWorstMoment(t *testing.T) {
 func killAtAStaleEnd(t *testing.T, unmended bool) {
 	server, err := localdb.New(localdb.MariaDB, "innodb_log_file_size=4M") // which is quick to read, and soon goes round
 	sqltest.Check(t, err)
-	defer func() { sqltest.Check(t, server.Close()) }()
+	defer func() { sqltest.Check(t, server.CloseOrKeep(t.Failed())) }()
 	server.Unmended = unmended
 	sqltest.Check(t, server.Create("books"))
 	db, err := server.Open("books")

@@ -137,7 +137,7 @@ func (b *book) create(t *testing.T, dir string) {
 	var err error
 	b.server, err = localdb.New(b.kind)
 	check(t, err)
-	t.Cleanup(func() { check(t, b.server.Close()) })
+	t.Cleanup(func() { check(t, b.server.CloseOrKeep(t.Failed())) })
 	admin, err := b.server.Open("")
 	check(t, err)
 	_, err = admin.Exec(`CREATE DATABASE ` + b.name)

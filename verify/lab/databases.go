@@ -179,13 +179,13 @@ func (r *run) readDatabases(ctx context.Context) error {
 	})
 }
 
-// closeDatabases keeps only their logs.
+// closeDatabases keeps only their logs, unless a test has broken a promise.
 func (r *run) closeDatabases() error {
 	return r.eachDatabase(func(db *database) error {
 		if db.Server == nil {
 			return nil
 		}
 		log, err := os.ReadFile(db.LogPath())
-		return errors.Join(err, os.WriteFile(filepath.Join(r.Out, "logs", "database-of-"+db.first.Name+".log"), log, 0o644), db.Close())
+		return errors.Join(err, os.WriteFile(filepath.Join(r.Out, "logs", "database-of-"+db.first.Name+".log"), log, 0o644), db.CloseOrKeep(r.broken))
 	})
 }

@@ -49,7 +49,7 @@ func TestDatabaseServersAreMetered(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer server.Close()
+			defer func() { server.CloseOrKeep(t.Failed()) }()
 			if err := server.Create("lab"); err != nil {
 				t.Fatal(err)
 			}

@@ -147,10 +147,13 @@ func (p *Pair) FailOver() error {
 }
 
 // Close kills both servers and removes their files.
-func (p *Pair) Close() (err error) {
+func (p *Pair) Close() error { return p.CloseOrKeep(false) }
+
+// CloseOrKeep is [Server.CloseOrKeep] for both.
+func (p *Pair) CloseOrKeep(failed bool) (err error) {
 	for _, s := range []*Server{p.Primary, p.Standby} {
 		if s != nil {
-			err = errors.Join(err, s.Close())
+			err = errors.Join(err, s.CloseOrKeep(failed))
 		}
 	}
 	return err

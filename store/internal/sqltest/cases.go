@@ -329,7 +329,7 @@ func (db *Database) bytes(b []byte) string {
 func (d *Dialect) WrongSetUp(t *testing.T, settings []string, fixes ...string) {
 	server, err := localdb.New(d.Kind, settings...)
 	Check(t, err)
-	defer server.Close()
+	defer func() { server.CloseOrKeep(t.Failed()) }()
 	Check(t, server.Create("wrong"))
 	_, err = d.Open(t.Context(), server.DSN("wrong"))
 	for _, fix := range fixes {

@@ -100,7 +100,7 @@ type Pair struct {
 func (d *Dialect) Pair(t *testing.T) Pair {
 	pair, err := localdb.NewPair(d.Kind)
 	Check(t, err)
-	t.Cleanup(func() { Check(t, pair.Close()) })
+	t.Cleanup(func() { Check(t, pair.CloseOrKeep(t.Failed())) })
 	return Pair{pair, d}
 }
 

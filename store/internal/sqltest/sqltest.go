@@ -56,7 +56,7 @@ func (d *Dialect) Main(m *testing.M) {
 	})
 	code := m.Run()
 	if started != nil {
-		if err := started.Close(); err != nil {
+		if err := started.CloseOrKeep(code != 0); err != nil {
 			log.Fatal(err)
 		}
 	}
@@ -84,7 +84,7 @@ func (d *Dialect) apart(t *testing.T, programs string, settings ...string) *Dial
 		server: sync.OnceValues(func() (*localdb.Server, error) {
 			server, err := localdb.NewFrom(programs, d.Kind, settings...)
 			if err == nil {
-				t.Cleanup(func() { Check(t, server.Close()) })
+				t.Cleanup(func() { Check(t, server.CloseOrKeep(t.Failed())) })
 			}
 			return server, err
 		})}
@@ -308,7 +308,7 @@ func (db *Database) Restart(settings ...string) {
 func (d *Dialect) Private(t *testing.T) *Database {
 	server, err := localdb.New(d.Kind)
 	Check(t, err)
-	t.Cleanup(func() { Check(t, server.Close()) })
+	t.Cleanup(func() { Check(t, server.CloseOrKeep(t.Failed())) })
 	return d.databaseOn(t, server)
 }
 

@@ -286,7 +286,7 @@ func TestTheGuardLetsASubscriberCopyTheStore(t *testing.T) {
 	start := func() (*sql.DB, string) {
 		server, err := localdb.New(localdb.Postgres, "wal_level=logical")
 		h.ok(err)
-		t.Cleanup(func() { h.ok(server.Close()) })
+		t.Cleanup(func() { h.ok(server.CloseOrKeep(t.Failed())) })
 		h.ok(server.Create("port"))
 		db, err := server.Open("port")
 		h.ok(err)

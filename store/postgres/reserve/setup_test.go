@@ -48,7 +48,7 @@ func TestAWrongDeclarationIsReportedWithTheFix(t *testing.T) {
 func TestTheServerNeedsFsyncAndNoPreparedTransactions(t *testing.T) {
 	server, err := localdb.New(localdb.Postgres, "max_prepared_transactions=0", "fsync=off")
 	sqltest.Check(t, err)
-	defer server.Close()
+	defer func() { server.CloseOrKeep(t.Failed()) }()
 	nothing := func(context.Context, *reserve.Hold, keelwright.Request) error { return nil }
 	if _, err := reserve.Open(t.Context(), server.DSN(""), nothing); err == nil || !strings.Contains(err.Error(), "ALTER SYSTEM SET fsync = on") {
 		t.Fatalf("with fsync off, Open = %v", err)
@@ -164,7 +164,7 @@ func workOn(t *testing.T, variable string) {
 	t.Setenv(localdb.PostgresPrograms, programs)
 	server, err := localdb.New(localdb.Postgres, "statement_timeout=1h") // which must not replace the store's own limit
 	sqltest.Check(t, err)
-	defer server.Close()
+	defer func() { server.CloseOrKeep(t.Failed()) }()
 	db, err := server.Open("")
 	sqltest.Check(t, err)
 	defer db.Close()

@@ -91,7 +91,7 @@ func TestAKafkaClientThatDoesNotWaitForItsBrokersPublishesNothing(t *testing.T) 
 func book(t *testing.T, publish outbox.Publisher) (committed []string, sent int64) {
 	ctx, cluster := t.Context(), keelwrighttest.New(t)
 	server := must(localdb.New(localdb.Postgres))
-	t.Cleanup(func() { check(server.Close()) })
+	t.Cleanup(func() { check(server.CloseOrKeep(t.Failed())) })
 	db := must(server.Open(""))
 	defer db.Close()
 	box := must(outbox.Open(ctx, db))

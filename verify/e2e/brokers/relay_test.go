@@ -30,7 +30,7 @@ const schema = "billing"
 
 func openOutbox(t *testing.T, kind localdb.Kind) (*localdb.Server, *sql.DB, *outbox.Outbox) {
 	server := must(localdb.New(kind))
-	t.Cleanup(func() { check(server.Close()) })
+	t.Cleanup(func() { check(server.CloseOrKeep(t.Failed())) })
 	check(server.Create(schema))
 	db := must(server.Open(schema))
 	t.Cleanup(func() { db.Close() })

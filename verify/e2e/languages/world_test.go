@@ -90,7 +90,7 @@ func newShardedWorld(t *testing.T, shards int) *world {
 
 	server, err := localdb.New(localdb.Postgres, "max_connections=400", "max_prepared_transactions=400")
 	w.check(err)
-	t.Cleanup(func() { w.check(server.Close()) })
+	t.Cleanup(func() { w.check(server.CloseOrKeep(t.Failed())) })
 	w.db, err = server.Open("")
 	w.check(err)
 	t.Cleanup(func() { w.check(w.db.Close()) })

@@ -266,7 +266,7 @@ func TestAnHTTPServerJoinsAServiceThatIsInstalledAfterAnother(t *testing.T) {
 // A store's own handler may read through OpenDB with its context. Here what it selects is a function that writes.
 func TestWhatAStoresHandlerSelectsWithItsContextWritesNothing(t *testing.T) {
 	mariaDB := must(localdb.New(localdb.MariaDB))
-	t.Cleanup(func() { check(mariaDB.Close()) })
+	t.Cleanup(func() { check(mariaDB.CloseOrKeep(t.Failed())) })
 	for _, c := range []struct {
 		name                  string
 		server                *localdb.Server

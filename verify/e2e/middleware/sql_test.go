@@ -21,7 +21,7 @@ import (
 // sailing's only slot. The control is the same handler, on the same pool, called outside a Keelwright transaction.
 func TestAConnectionStringThatAsksForSerializableIsObeyedOrRefused(t *testing.T) {
 	mariaDB := must(localdb.New(localdb.MariaDB))
-	t.Cleanup(func() { check(mariaDB.Close()) })
+	t.Cleanup(func() { check(mariaDB.CloseOrKeep(t.Failed())) })
 	for _, c := range []struct {
 		name    string
 		server  *localdb.Server

@@ -29,7 +29,7 @@ func TestOutbox(t *testing.T) {
 			t.Parallel()
 			server, err := localdb.New(kind)
 			check(t, err)
-			t.Cleanup(func() { check(t, server.Close()) })
+			t.Cleanup(func() { check(t, server.CloseOrKeep(t.Failed())) })
 			for name, test := range map[string]func(*testing.T, *sql.DB, *outbox.Outbox){
 				"only_what_commits": onlyWhatCommitsIsPublished,
 				"order":             orderSurvivesFailuresAndATakeOver,
@@ -72,7 +72,7 @@ func TestTheRelayWorksWhateverItsPoolsSettings(t *testing.T) {
 			t.Parallel()
 			server, err := localdb.New(kind)
 			check(t, err)
-			defer server.Close()
+			defer func() { server.CloseOrKeep(t.Failed()) }()
 			check(t, server.Create("billing"))
 			db, err := server.Open("billing")
 			check(t, err)
@@ -337,7 +337,7 @@ func TestAnEventKeepsItsBytesWhateverMariaDBMakesOfText(t *testing.T) {
 	t.Parallel()
 	server, err := localdb.New(localdb.MariaDB)
 	check(t, err)
-	defer func() { check(t, server.Close()) }()
+	defer func() { check(t, server.CloseOrKeep(t.Failed())) }()
 	for i, setting := range []string{"", "&collation_connection=utf8_unicode_ci", "&collation_connection=latin1_bin", "&collation_connection=utf16_bin",
 		"&charset=gbk", "&sql_mode=EMPTY_STRING_IS_NULL", "&sql_mode=ORACLE"} {
 		name := fmt.Sprint("events", i)

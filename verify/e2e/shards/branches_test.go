@@ -72,7 +72,7 @@ func onServer(kind localdb.Kind) func(*testing.T) branch {
 		if server == nil {
 			notrun.SkipIf(t, localdb.Installed(kind))
 			server = must(localdb.New(kind))
-			t.Cleanup(func() { check(server.Close()) })
+			t.Cleanup(func() { check(server.CloseOrKeep(t.Failed())) })
 		}
 		databases++
 		name := fmt.Sprint("shard", databases)

@@ -50,7 +50,7 @@ func newFleet(t *testing.T) *fleet {
 	for kind, services := range map[localdb.Kind][]string{localdb.Postgres: {"postgres", "reserve", "agent"}, localdb.MariaDB: {"mariadb"}} {
 		server, err := localdb.New(kind)
 		must(t, err)
-		t.Cleanup(func() { server.Close() })
+		t.Cleanup(func() { server.CloseOrKeep(t.Failed()) })
 		for _, service := range services {
 			must(t, server.Create(service))
 			db, err := server.Open(service)

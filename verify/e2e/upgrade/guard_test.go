@@ -14,7 +14,7 @@ import (
 func checkGuard(t *testing.T, old, current build) {
 	server, err := localdb.New(localdb.Postgres)
 	must(t, err)
-	defer server.Close()
+	defer func() { server.CloseOrKeep(t.Failed()) }()
 	must(t, server.Create("port"))
 	db, err := server.Open("port")
 	must(t, err)

@@ -19,7 +19,7 @@ func TestAnOldReplicaLeavesNoUnreadableKeyInAnUpgradedStore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			server, err := localdb.New(localdb.Postgres)
 			must(t, err)
-			defer server.Close()
+			defer func() { server.CloseOrKeep(t.Failed()) }()
 			must(t, server.Create("postgres"))
 			f := &fleet{T: t, servers: map[string]localdb.Address{"postgres": server.Address}}
 			f.script("postgres", unpack(t, "df0bf7a").read("drained/postgres.sql"))
@@ -55,7 +55,7 @@ func TestAnOldReplicaSavesNoKeyInAnUpgradedMariaDBStore(t *testing.T) {
 	t.Parallel()
 	server, err := localdb.New(localdb.MariaDB)
 	must(t, err)
-	defer server.Close()
+	defer func() { server.CloseOrKeep(t.Failed()) }()
 	must(t, server.Create("mariadb"))
 	f := &fleet{T: t, servers: map[string]localdb.Address{"mariadb": server.Address}}
 	f.script("mariadb", strings.Split(strings.TrimSuffix(unpack(t, "df0bf7a").read("drained/mariadb.sql"), ";\n"), ";\n")...)
