@@ -72,7 +72,7 @@ func TestACopyOfAStoreIsNotServedBesideItsOriginal(t *testing.T) {
 func TestTheSampleHasEveryKindOfStore(t *testing.T) {
 	sampled := map[string]bool{library: true} // which is PostgreSQL behind an agent
 	for _, name := range sample {
-		s := scenarioNamed(name).complete(sampleSeed, sampleRate)
+		s := scenarioNamed(name).complete(sampleSeed, 0)
 		for _, kind := range s.Stores {
 			if kind == "mariadb" && s.MySQL {
 				kind = "mysql"

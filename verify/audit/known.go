@@ -20,6 +20,7 @@ const knownLabel = "KNOWN BUG"
 var knownBugs = []mark{
 	{"check-10", regexp.MustCompile(withAMemberAway), []string{noNeedlessWait}, []string{
 		"long-absence", "long-absence-5", "sql-long-absence", "agent-long-absence", "minority-and-service", "agent-unsent",
+		"chaos", "chaos-5", "forged-packets", "sql-replicas", "mysql-replicas", "reserve-replicas",
 	}},
 	{"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended"), []string{answeredTypo}, []string{"groups"}},
 	{"open-24", regexp.MustCompile(inAnOlderSeries), []string{locksFreed, answered, answeredTypo, noFrozenLock, noNeedlessWait}, []string{

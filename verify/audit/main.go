@@ -103,9 +103,11 @@ func auditAll() error {
 	flag.Parse()
 	scenarios := scenarios
 	if *onlySample {
-		scenarios, *seed, *rate = nil, cmp.Or(*seed, sampleSeed), sampleRate
+		scenarios, *seed = nil, cmp.Or(*seed, sampleSeed)
 		for _, name := range sample {
-			scenarios = append(scenarios, scenarioNamed(name))
+			sc := scenarioNamed(name)
+			sc.Rate = cmp.Or(sc.Rate, *rate) / sampleShare
+			scenarios = append(scenarios, sc)
 		}
 	}
 	if *list {

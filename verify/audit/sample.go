@@ -14,7 +14,8 @@ import (
 )
 
 // The sample is what scripts/test runs. Its seed is fixed, so that every run has the same faults.
-const sampleSeed, sampleRate = 1, 200
+// Each scenario has a third of its load, so that it takes about one core.
+const sampleSeed, sampleShare = 1, 3
 
 // sample has each kind of fault and each kind of store, with the longest scenarios first.
 var sample = []string{
