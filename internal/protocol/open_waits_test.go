@@ -160,3 +160,29 @@ func TestAnOddGroupPrunesWhileAMemberIsAway(t *testing.T) {
 		}
 	})
 }
+
+// vessel's credential lies once, and never again, as if it had been revoked.
+func TestALieKeepsNoLockOnceTheLiarIsGone(t *testing.T) {
+	withOpenBug(t, "core-14", "C stays in touch", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.distance = 10 * time.Millisecond
+		r.run(20 * time.Millisecond)
+		vessel := r.process("vessel")
+		vessel.stalled = true
+		r.delay("port vessel", "Accepted")
+		id := r.submit("A")
+		for _, l := range vessel.links {
+			if l.other(vessel).name != "A" {
+				vessel.Send(l.peer, protocol.DirectVote{Vote: protocol.Vote{ID: id, Service: "vessel", Vetoed: true, Cause: protocol.Declined}})
+			}
+		}
+		r.run(0)
+		if r.lose(); !isControl {
+			r.isolate("C")
+		}
+		vessel.stalled = false
+		if r.run(5 * time.Second); len(r.process("port").store.memory.held) > 0 {
+			t.Error("nobody has lied for five seconds, and port still holds its locks")
+		}
+	})
+}
