@@ -1,6 +1,6 @@
 # check-40. While an acceptor is away, a late vote and a slow store together miss the five seconds
 
-**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). Its test now stops at the bound, and has no mark. It is a miss against P4. It remains if a single answer of a store takes over about two seconds, counting a sync that is under way. No outcome changes.
+**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#when-it-waits). Its test now stops at the bound, and has no mark. It is a miss against P4. It remains if a single answer of a store takes over about two seconds, counting a sync that is under way. No outcome changes.
 
 **How it showed.** In the audit's `slow-recoveries` at 35abaa46 (seed 3222609040), one transaction of 4,711 kept three locks for 5.41 s. One of three acceptors was away, one service voted at the deadline of 3 s,
 and another took 600 ms over each `Recover`. That store answered four times before the commit. The simulator shows it with a hung handler. These seeds were not used in making the fix:

@@ -1,6 +1,6 @@
 # core-123. One member's commit holds up a majority that has none
 
-**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). `TestACommitThatARestoredStoreContradictsWaitsOnlyForTheMissingAcceptor` has replaced the marked test below, and passes. It is a miss against P4, and a case of [core-14](core-14-a-contradicted-majority-waits.md). No outcome changes. A group of three is not affected.
+**The price of an odd group,** and a known issue. `TestACommitThatARestoredStoreContradictsWaitsOnlyForTheMissingAcceptor` shows how the wait ends. It is a miss against P4, and a case of [core-14](core-14-a-contradicted-majority-waits.md). No outcome changes. A group of three is not affected.
 
 **How it shows.** Simulator seed 2055000331, when it was found. Of five acceptors one is away, one has a commit in ballot 0, and three have nothing. A restored store vetoes, and the other service keeps its locks until the fifth is back.
 

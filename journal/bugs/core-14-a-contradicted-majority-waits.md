@@ -1,6 +1,6 @@
 # core-14. A bare majority waits if a service contradicts it
 
-**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). `TestABallot0ThatARestoredStoreHasSplitWaitsOnlyForTheMissingAcceptor` has replaced the marked test below, and passes. It is the cost of [core-1](core-1-a-restored-store-undid-a-saved-commit.md)'s fix, and a miss against P4.
+**The price of an odd group,** and a known issue. `TestABallot0ThatARestoredStoreHasSplitWaitsOnlyForTheMissingAcceptor` shows how the wait ends. It is the cost of [core-1](core-1-a-restored-store-undid-a-saved-commit.md)'s fix, and a miss against P4.
 
 **How it shows.** One acceptor is away, and a restored store vetoes a commit. The other service keeps its locks until that acceptor is back. A lie or an old disk can do the same. No outcome changes.
 
@@ -21,5 +21,5 @@ A commit that only one of them has, or that comes from a higher ballot, waits to
 
 **Test.** `TestABareMajorityDecidesThoughARestoredStoreHasSplitBallot0` (`internal/protocol`) is expected to fail.
 
-**What the simulator excuses.** Only a majority to which a service has shown the opposite of what may be its highest value, after a bad disk, a restore or a lie (`verify/sim/disputes.go`).
+**What the simulator counts as this bug.** Only a majority to which a service has shown the opposite of what may be its highest value, after a bad disk, a restore or a lie (`verify/sim/disputes.go`).
 That is narrower than the bug: at an earlier commit, seed 2021003811 failed P4 with a commit and an abort in ballot 0, though neither member had heard the veto itself. The rule was left as it is.

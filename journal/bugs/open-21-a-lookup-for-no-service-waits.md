@@ -6,7 +6,7 @@
 
 **Cause.** That service's word is needed for an abort, and nothing tells a mistyped name from a service that is down.
 
-**Fix.** An acceptor tells the client that it knows no such service. Once a majority has said so, and five seconds have passed, `Lookup` returns *unknown* with an error that says what to check. A service that is known, and is only down, is waited for as before.
+**Fix.** An acceptor tells the client that it knows no such service. Once a majority has said so, `Lookup` returns *unknown* within five seconds, with an error that says what to check. A service that is known, and is only down, is waited for as before.
 To say *aborted* was rejected: an old disk may have lost the name of a service that has applied its part.
 
 **Test.** `TestALookupForAServiceThatDoesNotExistDoesNotHang` (`internal/protocol`).

@@ -1,6 +1,6 @@
 # record-8. Lookups by id waited although a majority was up
 
-**The price of an odd group,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). `TestTheListedWaitsEndWhenTheAcceptorReturns` has replaced the marked test below, and passes. A lookup by id alone still waits. The transaction is decided, and holds no lock.
+**The price of an odd group,** and a known issue. `TestTheListedWaitsEndWhenTheAcceptorReturns` shows how the wait ends. A lookup by id alone still waits. The transaction is decided, and holds no lock.
 
 **How it showed.** With one acceptor away and another's disk lost, a lookup took 6.8 s. Behind the agent, submitting again did not end the wait, as the guarantees said that it would.
 
