@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/word"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/ops/pause"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -94,6 +95,39 @@ func TestWorkWaitsOutALongPauseAndOtherServicesCarryOn(t *testing.T) {
 		if _, err := client.Commit(b.ctx, op("canteen", 1)); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestARepeatOfACommittedTransactionIsAnsweredInAPause(t *testing.T) {
+	askInAPause := func(t *testing.T, ask func(context.Context, *keelwright.Client, *keelwright.Transaction) error) {
+		b := newBank(t)
+		client := b.cluster.Client()
+		var tx *keelwright.Transaction
+		for err := keelwright.ErrAborted; err != nil; {
+			if tx, err = client.Begin(b.ctx, transfer(1)...); err != nil {
+				t.Fatal(err)
+			}
+			err = client.Submit(b.ctx, tx)
+		}
+		b.pause(func() {
+			ctx, cancel := context.WithTimeout(b.ctx, flow.LockTime)
+			defer cancel()
+			if err := ask(ctx, client, tx); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	t.Run("control, with a lookup", func(t *testing.T) {
+		askInAPause(t, func(ctx context.Context, c *keelwright.Client, tx *keelwright.Transaction) error {
+			_, err := c.Lookup(ctx, tx.ID())
+			return err
+		})
+	})
+	t.Run("submitted again", func(t *testing.T) {
+		knownbug.Fails(t, "check-4202")
+		askInAPause(t, func(ctx context.Context, c *keelwright.Client, tx *keelwright.Transaction) error {
+			return c.Submit(ctx, tx)
+		})
 	})
 }
 
