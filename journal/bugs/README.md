@@ -593,12 +593,12 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-1005](record-1005-one-group-let-a-backup-work.md) | With two groups, a restored store took work unasked | fixed |
 | [record-1006](record-1006-a-second-word-for-one-loss.md) | A restored service stopped again when a group returned | fixed |
 | [record-1007](record-1007-a-restart-waits-for-every-group.md) | While one group is down, a service that restarts takes no work | open |
-| [record-1008](record-1008-an-update-left-no-mark.md) | A backup that lacked any number of updates was served | open |
+| [record-1008](record-1008-an-update-left-no-mark.md) | A backup that lacked any number of updates was served | fixed |
 | [record-2002](record-2002-a-key-uses-up-a-step.md) | With a key at the same service, `Run` allows only 255 steps | fixed |
 | [record-2003](record-2003-floors-slow-the-review.md) | Floors that have not risen slow the release of a dead replica's locks | fixed |
 | [record-2004](record-2004-a-neighbour-finished-a-reservation.md) | One service finished another's reservations with its own SQL and settings | fixed |
 | [record-2005](record-2005-two-programs-took-one-key.md) | Two programs in one schema both committed the same key | fixed |
-| [record-2006](record-2006-a-silent-store-delays-a-stop.md) | A stopping `Serve` takes ten seconds if its database is silent and a step is open | open |
+| [record-2006](record-2006-a-silent-store-delays-a-stop.md) | A stopping `Serve` takes ten seconds if its database is silent and a step is open | fixed |
 | [seeds-1](seeds-1-a-seed-served-a-backup.md) | Seed 23071000690 served a backup | fixed |
 | [shard-1005](shard-1005-a-second-step-is-declined.md) | After `shard add`, a second step is declined and the first still commits | fixed |
 | [sql-1001](sql-1001-mariadb-replays-stale-redo.md) | After a crash, MariaDB can replay stale redo records and damage committed data | open |
@@ -671,7 +671,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-2104](shard-2104-a-later-table-has-no-guard.md) | A table that is declared after the split has no guard | fixed |
 | [shard-2105](shard-2105-a-deletion-outlasts-its-lease.md) | A large deletion outlasts its lease, and is tried for ever | fixed |
 | [shard-2106](shard-2106-the-guard-lacks-a-schema.md) | The guard fails every write if `keelwright_slot` uses another schema | fixed |
-| [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | open |
+| [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | partly open |
 | [sql-1017](sql-1017-sold-out-of-what-a-custom-held.md) | `Take` said "sold out" of stock that a `Custom` only held | fixed |
 | [user-1007](user-1007-gorm-upsert-ids.md) | With the guide's GORM line for MariaDB, an upsert returned other rows' ids | fixed |
 | [core-1004](core-1004-a-crash-loop-stops-a-group.md) | One acceptor in a crash loop can stop a group of six | fixed |
@@ -734,7 +734,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-2203](core-2203-a-move-missed-some-foreign-keys.md) | A move changed a row through a foreign key that it did not look for | fixed |
 | [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
 | [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | fixed |
-| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | open |
+| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | fixed |
 | [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | open |
 | [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | fixed |
 | [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | open |
@@ -779,8 +779,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-3901](shard-3901-a-trigger-passed-the-guard-in-a-move.md) | A trigger that a move set off could write another shard's row | fixed |
 | [core-3101](core-3101-slow-steps-looked-like-a-queue.md) | A healthy service with quick and slow steps refused a third of them | fixed |
 | [core-3102](core-3102-one-stall-cut-a-services-limit.md) | One stall, or sixteen hung steps, cut a service's limit for everybody | fixed |
-| [core-3103](core-3103-a-move-gave-an-entry-twice.md) | A move that lost nothing gave a ledger's consumer an entry twice | open |
-| [core-3104](core-3104-an-idle-service-vouched-for-the-ledger.md) | One service's check let a restored ledger reuse another's lost indexes | open |
+| [core-3103](core-3103-a-move-gave-an-entry-twice.md) | A move that lost nothing gave a ledger's consumer an entry twice | fixed |
+| [core-3104](core-3104-an-idle-service-vouched-for-the-ledger.md) | One service's check let a restored ledger reuse another's lost indexes | fixed |
 | [core-3105](core-3105-a-new-group-gave-no-name.md) | A group that began on empty volumes admitted no service until its last member started | open |
 | [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md) | An emptied disk helped an empty store to a service's name, and a key committed twice | open |
 | [lang-3101](lang-3101-a-cancelled-call-with-an-older-agent.md) | With the agent of 9d016a19, a cancelled Python call counted beside its repeat | fixed |
@@ -814,5 +814,9 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-3301](sql-3301-a-route-wrote-and-answered-409.md) | A route with no wrapper writes and answers 409, and its caller is told that nothing was applied | fixed |
 | [sql-3302](sql-3302-a-resent-call-counts-twice-again.md) | In Java, a call that is sent again after a timeout on `allOf` can still count twice | fixed |
 | [sql-3303](sql-3303-a-retry-leaves-out-a-child.md) | In SQLAlchemy, a retry commits without a child that was added before `run` | fixed |
-| [sql-3304](sql-3304-a-relay-cannot-see-the-stores-tickets.md) | A relay whose user cannot see `keelwright_flush` publishes what the standby has not applied | open |
+| [sql-3304](sql-3304-a-relay-cannot-see-the-stores-tickets.md) | A relay whose user cannot see `keelwright_flush` publishes what the standby has not applied | fixed |
 | [sql-3305](sql-3305-maintenance-of-claims-fails-joined-calls.md) | Every joined call aborts while maintenance locks `keelwright_claim` | open |
+| [check-4201](check-4201-a-missing-service-was-named-late.md) | A lookup took six seconds to say that its first service does not exist | fixed |
+| [check-4202](check-4202-a-repeated-submit-waits-out-a-pause.md) | A repeated `Submit` waits out a pause, though its transaction is decided | open |
+| [lang-4001](lang-4001-a-table-generator-gave-ids-twice.md) | After an abort, Hibernate's table generator gave the same ids twice | fixed |
+| [lang-4002](lang-4002-a-retry-reused-an-entity.md) | With Hibernate, a retry erased a committed update or committed half a booking | fixed |
