@@ -40,7 +40,7 @@ func (c *checker) checkPauses(events []event, all []*transaction) {
 		case e.Kind == workDue:
 			c.checkResumed(e, all)
 		case e.Kind == stillOnTCP && e.Count > 0:
-			c.fail(backOnUDP, "", "%d sessions were on TCP four seconds after UDP began to pass", e.Count)
+			c.fail(backOnUDP, "", "%d sessions too many were on TCP %v after UDP began to pass", e.Count, e.At-e.Since)
 		}
 	}
 }
@@ -78,25 +78,30 @@ func (c *checker) checkResumed(due event, all []*transaction) {
 	}
 }
 
-// afterPauses returns when a call's five seconds began, which is once no pause kept its transaction from being sent.
-func (c *checker) afterPauses(tx *transaction, from time.Duration, call event) time.Duration {
-	began, to := from, call.At
-	// If another process had submitted it too by then, the copy that reached a service may be that one's.
-	// So may a prepare of this process's last call, which another service's no has overtaken.
-	aloneAt := func(at time.Duration) bool {
-		return !slices.ContainsFunc(tx.events, func(e event) bool {
-			overtaken := e.Result == aborted && e.At <= call.Since && at-e.At < repeatGap
-			return e.Kind == told && e.Since <= at && (e.Node != call.Node || overtaken)
-		})
+// afterPauses returns when a call's five seconds began, which is once no pause kept its transaction from every service.
+// It also returns when the last such pause ended.
+func (c *checker) afterPauses(tx *transaction, from time.Duration, call event) (sent, resumed time.Duration) {
+	reached := forever
+	if e, ok := tx.first(asked, "", ""); ok {
+		reached = e.At
 	}
+	resumed = from
 	for _, o := range c.outages {
-		if _, named := tx.Ops[o.node]; named && o.kind == stuck && o.peer == pauser && o.mayStart < to {
-			sent := min(o.mayEnd, to)
-			if i := slices.IndexFunc(tx.events, func(e event) bool { return e.Kind == asked && e.At > began }); i >= 0 && aloneAt(tx.events[i].At) {
-				sent = min(sent, tx.events[i].At)
-			}
-			from = max(from, sent)
+		if _, named := tx.Ops[o.node]; named && o.kind == stuck && o.peer == pauser && o.mayStart < call.At {
+			resumed = max(resumed, min(o.mayEnd, call.At))
 		}
 	}
-	return from
+	return max(from, min(resumed, reached)), resumed
+}
+
+const repeatedInAPause = ", as a repeat that a pause held back"
+
+// describePause marks out a call that was not its transaction's only one, and would be in time if counted from the end of a pause.
+func (c *checker) describePause(tx *transaction, call event, n need) string {
+	_, resumed := c.afterPauses(tx, call.Since, call)
+	if call.Kind == told && resumed > call.Since && c.waited(resumed, call.At, withFewest(n)) <= goodSpell &&
+		slices.ContainsFunc(tx.events, func(e event) bool { return e.Kind == told && e.Since != call.Since && e.Since < call.At }) {
+		return repeatedInAPause
+	}
+	return ""
 }

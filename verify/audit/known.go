@@ -22,6 +22,9 @@ var knownBugs = []mark{
 		"long-absence", "long-absence-5", "sql-long-absence", "agent-long-absence", "minority-and-service", "agent-unsent",
 		"chaos", "chaos-5", "forged-packets", "sql-replicas", "mysql-replicas", "reserve-replicas",
 	}},
+	{"check-4202", regexp.MustCompile(repeatedInAPause), []string{answered, noNeedlessWait}, []string{
+		"pause", "pause-6", "steps-pause", "sql-steps-pause", "pause-operator", "steps-pause-operator",
+	}},
 	{"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended"), []string{answeredTypo}, []string{"groups"}},
 	{"open-24", regexp.MustCompile(inAnOlderSeries), []string{locksFreed, answered, answeredTypo, noFrozenLock, noNeedlessWait}, []string{
 		"chaos-and-bad-disks-4", "chaos-and-bad-disks-6", "resumed-4", "resumed-6",

@@ -36,3 +36,18 @@ func TestAMarkCoversOneSymptomOfOneRuleOfOneScenario(t *testing.T) {
 		t.Error("the mark reaches another scenario")
 	}
 }
+
+func TestAPauseExcusesASubmitOnlyUntilAServiceIsAsked(t *testing.T) {
+	const paused = "0 a0 joined; 9 c begun; 10 s stuck to=pauser; 18 s unstuck to=pauser; 18.1 c told aborted since=10.5;"
+	for record, want := range map[string][2]int{
+		"18 s asked":                      {0, 0},
+		"10.6 s asked":                    {1, 0},
+		"9.1 s asked; 9.2 d told aborted": {0, 1},
+	} {
+		fresh, known := sortOut("pause", check(parse(t, paused+record), settings{}).violations)
+		fresh = slices.DeleteFunc(fresh, func(x violation) bool { return x.promise == exercised })
+		if got := [2]int{len(fresh), known["check-4202"]}; got != want {
+			t.Errorf("%s: got %v and %v, want so many of each: %v", record, fresh, known, want)
+		}
+	}
+}

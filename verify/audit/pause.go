@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	pauser     = "pauser"        // the process of keelwright pause
-	pauseLease = 6 * time.Second // "about five seconds"
+	pauser     = "pauser"                // the process of keelwright pause
+	pauseLease = 5500 * time.Millisecond // "about five seconds"
 
 	pausesHeld, pausesBroken = "pauses that held", "pauses that did not hold"
 	besidePause              = "commits of other services during a pause"

@@ -161,22 +161,26 @@ func connectionsFail(r *rig) {
 func udpComesAndGoes(r *rig) {
 	for range 3 {
 		r.sleep(6, 7)
+		sessions, since := r.onTCP(), now()
 		r.proxy.dropsUDP.Store(false)
-		r.sleep(4, 4)
-		r.record.add(event{Kind: stillOnTCP, Count: r.onTCP()})
+		// Each session knocks once a second, and the weather spoils one knock in ten.
+		r.sleep(1.5, 1.5)
+		r.record.add(event{Kind: stillOnTCP, Since: since, Count: r.onTCP() - sessions/3})
+		r.wait(since + 4*time.Second - now())
+		r.record.add(event{Kind: stillOnTCP, Since: since, Count: r.onTCP()})
 		r.proxy.dropsUDP.Store(true)
 		r.awaitNewPath("UDP stopped", 4*time.Second)
 	}
 	r.sleep(6, 7)
 }
 
-// awaitNewPath counts everybody as cut off for as long as the guide says, and wants a commit in the second after that.
+// awaitNewPath counts everybody as cut off for as long as the guide says, and wants a whole transaction in the half second after that.
 func (r *rig) awaitNewPath(why string, outage time.Duration) {
 	since := now()
 	for _, a := range r.acceptors {
 		r.record.add(event{Kind: cut, Node: a, Peer: everyone, Since: since, At: since + outage - 1}) // which is not sure to silence anybody
 		r.record.add(event{Kind: mended, Node: a, Peer: everyone, Since: since, At: since + outage})
 	}
-	r.wait(outage + time.Second)
+	r.wait(outage + time.Second/2)
 	r.record.add(event{Kind: workDue, Since: since, Text: why})
 }

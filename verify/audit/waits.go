@@ -75,7 +75,7 @@ func (c *checker) checkWait(tx *transaction, e event) {
 		}
 	}
 	if e.Kind == told {
-		from = c.afterPauses(tx, from, e)
+		from, _ = c.afterPauses(tx, from, e)
 	}
 	if e.Since-from > time.Second {
 		c.counts["asked again and again"]++
@@ -110,11 +110,11 @@ func (c *checker) checkWait(tx *transaction, e event) {
 	}
 	c.slowestAnswer = max(c.slowestAnswer, wait)
 	if wait <= goodSpell {
-		c.checkNeedless(tx, noNeedlessWait, fmt.Sprint(e.Kind, " ", e.Result), from, e.At, n)
+		c.checkNeedless(tx, noNeedlessWait, fmt.Sprint(e.Kind, " ", e.Result, c.describePause(tx, e, n)), from, e.At, n)
 		return
 	}
 	c.fail(ruleFor(tx, answered), tx.Tx, "%s %s %s after %v, the last %v with a majority%s", e.Node, e.Kind, e.Result, e.At-from, wait,
-		c.describeSeries(tx, from, e.At, n)+c.machineDuring(e.At-wait, e.At))
+		c.describePause(tx, e, n)+c.describeSeries(tx, from, e.At, n)+c.machineDuring(e.At-wait, e.At))
 }
 
 // mayNeverKnow reports a lookup that got no answer, of an id whose first service does not exist, when a majority had
