@@ -490,7 +490,7 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 		if ask, ok := tx.first(asked, "", ""); ok {
 			c.fail(nobodyAsked, tx.Tx, "%s was told %s, but %s was asked", e.Node, e.Result, ask.Node)
 		}
-		if e.Result == invalid && !malformed {
+		if e.Result == invalid && !malformed && !c.metAClosedClient(e) {
 			c.fail(honestAnswer, tx.Tx, "%s was told that a sound request is invalid: %s", e.Node, e.Text)
 		}
 		// A refusal is final, so one that is only repeated was judged by the call that first got it.
@@ -508,6 +508,11 @@ func (c *checker) checkAnswer(tx *transaction, e event) {
 	default:
 		c.fail(honestAnswer, tx.Tx, "%s got an answer that is not one of the five: %s", e.Node, e.Text)
 	}
+}
+
+// metAClosedClient reports work that a client turned away once its process had been told to stop. That is as final as a refusal.
+func (c *checker) metAClosedClient(e event) bool {
+	return e.Result == invalid && strings.HasSuffix(e.Text, "closed") && c.during(e.At, e.At+1)[fault{down, e.Node, ""}]
 }
 
 // checkForce allows force only where no quorum can be left, and lets no client hear of its outcome.

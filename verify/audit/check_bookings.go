@@ -193,6 +193,9 @@ func (c *checker) checkReturn(e event, commits []*transaction) {
 	if winner != nil && e.Result == expired && e.At-winner.Since >= c.keysKept {
 		return
 	}
+	if c.metAClosedClient(e) {
+		e.Result = refused
+	}
 	switch e.Result {
 	case committed, unapplied:
 		if e.Repeated {
