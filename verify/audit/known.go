@@ -25,6 +25,7 @@ var knownBugs = []mark{
 	{"check-4202", regexp.MustCompile(repeatedInAPause), []string{answered, noNeedlessWait}, []string{
 		"pause", "pause-6", "steps-pause", "sql-steps-pause", "pause-operator", "steps-pause-operator",
 	}},
+	{"open-20", regexp.MustCompile(`too busy.*acceptor-\d queued for a processor [\d.]+s a second`), []string{stallsCostTime}, []string{"vandal"}},
 	{"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended"), []string{answeredTypo}, []string{"groups"}},
 	{"open-24", regexp.MustCompile(inAnOlderSeries), []string{locksFreed, answered, answeredTypo, noFrozenLock, noNeedlessWait}, []string{
 		"chaos-and-bad-disks-4", "chaos-and-bad-disks-6", "resumed-4", "resumed-6",
