@@ -11,6 +11,7 @@ import (
 type Cost struct {
 	Statements, RoundTrips int
 	Flushes                float64 // of the server's log, to the nearest tenth
+	MeanFlushes            float64 // the same, over all parts; a limit may leave it out
 }
 
 // Cost measures a part that commits. The database must have a server to itself; see [Dialect.Private].
@@ -46,9 +47,9 @@ func (db *Database) Cost(serve func(t *testing.T, dsn string) (part func(n int))
 	slices.Sort(statements)
 	slices.Sort(roundTrips)
 	slices.Sort(flushesOfParts)
-	cost = Cost{statements[parts/4], roundTrips[parts/4], float64(flushesOfParts[parts/4])}
+	cost = Cost{statements[parts/4], roundTrips[parts/4], float64(flushesOfParts[parts/4]), float64((flushes[1]-flushes[0]+parts/20)*10/parts) / 10}
 	if db.dialect.Kind == localdb.Postgres {
-		cost.Flushes = float64((flushes[1]-flushes[0]+parts/20)*10/parts) / 10
+		cost.Flushes = cost.MeanFlushes
 	}
 	return cost
 }
@@ -91,7 +92,8 @@ func (db *Database) flushes() int64 {
 // Within fails the test if a part is dearer than the limit. Its flushes may be half of one more, for the periodic work.
 func (c Cost) Within(t *testing.T, limit Cost) {
 	t.Helper()
-	if t.Logf("a part costs %+v", c); c.Statements > limit.Statements || c.RoundTrips > limit.RoundTrips || c.Flushes > limit.Flushes+0.5 {
+	if t.Logf("a part costs %+v", c); c.Statements > limit.Statements || c.RoundTrips > limit.RoundTrips || c.Flushes > limit.Flushes+0.5 ||
+		limit.MeanFlushes > 0 && c.MeanFlushes > limit.MeanFlushes+0.5 {
 		t.Errorf("a part costs %+v, and may cost %+v", c, limit)
 	} else if c.Statements == 0 || c.RoundTrips == 0 || c.Flushes < 1 {
 		t.Errorf("a part costs %+v, so something went uncounted", c)
