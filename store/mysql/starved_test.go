@@ -82,7 +82,7 @@ func TestWhatAStarvedServerRefusesIsNotAppliedAndServiceResumes(t *testing.T) {
 
 func TestALeaseEndsInTimeOnAStarvedServer(t *testing.T) {
 	const insert = `INSERT INTO counts VALUES ('slot', 1)`
-	abandonWork := func(t *testing.T, stall, limit time.Duration) {
+	abandonWork := func(t *testing.T, stall, limit time.Duration, swamped bool) {
 		outside, cluster := dialect.Private(t), keelwrighttest.New(t)
 		db := sqltest.OpenDB(mysql.OpenDB).Serve(t, cluster, outside.DSN)
 		server := serverProcess(t, outside)
@@ -97,6 +97,9 @@ func TestALeaseEndsInTimeOnAStarvedServer(t *testing.T) {
 				return err
 			}
 			began := time.Now()
+			if swamped {
+				defer swamp(t, cluster.Client(), db, server)()
+			}
 			if stall > 0 {
 				time.Sleep(2 * time.Second)
 				sqltest.Check(t, syscall.Kill(server, syscall.SIGSTOP))
@@ -112,9 +115,45 @@ func TestALeaseEndsInTimeOnAStarvedServer(t *testing.T) {
 			t.Errorf("the work kept its lock for %v, and Run gave %v", held, err)
 		}
 	}
-	t.Run("control", func(t *testing.T) { abandonWork(t, 0, 5*time.Second) })
+	t.Run("control", func(t *testing.T) { abandonWork(t, 0, 5*time.Second, false) })
 	t.Run("starved as the lease ends", func(t *testing.T) {
 		// Only the server can free the lock. The lease has run out by the time that it resumes, so it must then do so at once.
-		abandonWork(t, 1500*time.Millisecond, time.Second)
+		abandonWork(t, 1500*time.Millisecond, time.Second, false)
 	})
+	t.Run("swamped by the service's own work", func(t *testing.T) {
+		abandonWork(t, 0, 5*time.Second, true)
+	})
+}
+
+// swamp gives a server a thirtieth of the time, in turns that are too short to make a lease late, and offers its service more than it can then do.
+func swamp(t *testing.T, client *keelwright.Client, db *sql.DB, server int) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	var failed atomic.Int64
+	load.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			syscall.Kill(server, syscall.SIGSTOP)
+			time.Sleep(29 * time.Millisecond)
+			syscall.Kill(server, syscall.SIGCONT)
+		}
+	})
+	for caller := range 200 {
+		load.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				_, err := client.Run(ctx, func(ctx context.Context) error {
+					_, err := db.ExecContext(ctx, `INSERT INTO counts VALUES (?, 1)`, fmt.Sprint(caller, n))
+					return err
+				})
+				if err != nil && ctx.Err() == nil {
+					failed.Add(1)
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		load.Wait()
+		t.Logf("%d calls of the load failed", failed.Load())
+	}
 }
