@@ -44,6 +44,12 @@ type capacity struct {
 	// spares a service with slow handlers many rounds of growth. After a real overload, it is a queue of usualHorizon.
 	proven      float64
 	provenUntil protocol.Time
+
+	// If the limit stands still under overload, the handlers may have become slower than alone says. So the room
+	// is drained now and then, until some work finds few others.
+	checkedAt protocol.Time
+	checked   float64 // recent, then
+	draining  bool
 }
 
 func (c *capacity) limit(now protocol.Time) int {
@@ -54,7 +60,7 @@ func (c *capacity) limit(now protocol.Time) int {
 	if c.overloadedAt != 0 {
 		fixed = flow.LeastInFlight
 	}
-	if c.fade(now); time.Duration(c.queued) > flow.MaxQueueTime {
+	if c.fade(now); time.Duration(c.queued) > flow.MaxQueueTime || c.draining && c.overloadedAt != 0 {
 		return fixed
 	}
 	if now < c.provenUntil {
@@ -63,18 +69,38 @@ func (c *capacity) limit(now protocol.Time) int {
 	return fixed + int(c.recent)
 }
 
-func (c *capacity) fade(now protocol.Time) {
-	horizon := usualHorizon
-	if c.overloadedAt != 0 {
-		horizon = max(leastHorizon, c.alone*3/2)
+func (c *capacity) refused(now protocol.Time) {
+	if c.refusedAt = now; c.overloadedAt != 0 && now >= max(c.checkedAt, c.overloadedAt)+flow.LockTime {
+		c.draining, c.checked, c.checkedAt = c.recent < c.checked*9/8, c.recent, now
 	}
-	c.recent, c.recentAt = c.recent*math.Exp(float64(c.recentAt-now)/float64(horizon)), now
+}
+
+func (c *capacity) horizon() time.Duration {
+	if c.overloadedAt != 0 {
+		return max(leastHorizon, c.alone*3/2)
+	}
+	return usualHorizon
+}
+
+func (c *capacity) fade(now protocol.Time) {
+	c.recent, c.recentAt = c.recent*math.Exp(float64(c.recentAt-now)/float64(c.horizon())), now
+}
+
+// credit is what a piece of work adds to recent. Work keeps its place while it waits for its client, which burdens nobody, so it
+// earns more than that place back. Work that is turned down may have been quick for that reason, so it earns no more than it took.
+func (c *capacity) credit(e ending) float64 {
+	own, horizon := 1.0, float64(c.horizon())
+	if !e.prepared {
+		own = min(2*float64(e.took)/horizon, 1)
+	}
+	return own + 2*float64(e.idle)/horizon
 }
 
 // An ending is what became of one piece of work.
 type ending struct {
 	began         protocol.Time
 	took, queued  time.Duration // without the time that its client spent, and the part of that on the way
+	idle          time.Duration // the time that its client spent
 	prepared, few bool          // it found few others
 	others        int           // that are still open
 }
@@ -88,7 +114,7 @@ func (c *capacity) ended(now protocol.Time, e ending) {
 			}
 		}
 	case e.prepared:
-		c.recent, c.overruns, c.preparedAt = c.recent+1, max(c.overruns-1, 0), now
+		c.recent, c.overruns, c.preparedAt = c.recent+c.credit(e), max(c.overruns-1, 0), now
 		if c.provenUntil == 0 {
 			c.provenUntil = now + Lease
 		} else if now >= c.provenUntil {
@@ -97,7 +123,13 @@ func (c *capacity) ended(now protocol.Time, e ending) {
 		if c.queued.observe(max(e.queued, time.Millisecond)); e.few {
 			c.alone = max(c.alone, e.took)
 		}
-	case e.took >= overrunAfter:
+	case e.took < overrunAfter:
+		if e.took+e.idle < Lease { // or else its client has gone
+			if c.recent += c.credit(e); e.few {
+				c.alone = max(c.alone, e.took)
+			}
+		}
+	default:
 		if c.overruns == 0 || now >= c.overrunsSince+2*flow.LockTime {
 			c.overruns, c.overrunsSince = 0, now
 		}

@@ -69,7 +69,7 @@ func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 		return false
 	}
 	if !r.open.Fits(r.byClient[key.Client], 1, limit) {
-		r.refusedAt = now
+		r.refused(now)
 		return false
 	}
 	if p.rooms.Store(rs); !p.left.Load() {
@@ -125,7 +125,7 @@ func (p *Place) Leave(prepared bool) {
 	p.update(func(rs *Rooms, now protocol.Time) {
 		queued := min(p.idle, idleRoundTrips*time.Duration(rs.Queueing.Load()))
 		p.room.add(p.client, -1)
-		p.room.ended(now, ending{p.since, now - p.since - p.idle + queued, queued, prepared, p.few, p.room.open.Total})
+		p.room.ended(now, ending{p.since, now - p.since - p.idle + queued, queued, p.idle - queued, prepared, p.few, p.room.open.Total})
 		p.room = nil
 	})
 }

@@ -18,6 +18,9 @@ type yard struct {
 	queue    []func()
 	refusals []func()
 	entered  map[uint64]bool
+
+	restsFrom protocol.Time // from then on, if it is set, work spends its time waiting for its client
+	declines  int           // so many tries in ten
 }
 
 func newYard() *yard {
@@ -138,7 +141,10 @@ func (y *yard) offer(from protocol.Time, endsAt func(n int) protocol.Time) (refu
 		}
 		leaseEnds := y.now + Lease
 		at := min(endsAt(n), leaseEnds)
-		ends[at] = append(ends[at], func() { place.Leave(at < leaseEnds) })
+		ends[at] = append(ends[at], func() { place.Leave(at < leaseEnds && n*7/3%10 >= y.declines) })
+		if y.restsFrom != 0 && y.now >= y.restsFrom {
+			place.Rest()
+		}
 		if counts && at < leaseEnds {
 			prepared++
 		}
@@ -188,4 +194,35 @@ func TestASlowServiceRefusesNothingFiveSecondsAfterAStall(t *testing.T) {
 	t.Run("it outlasts a lease", func(t *testing.T) { play(t, 3500*time.Millisecond) })
 	t.Run("it outlasts the backlog", func(t *testing.T) { play(t, 5*time.Second) })
 	t.Run("it outlasts two leases", func(t *testing.T) { play(t, 7*time.Second) })
+}
+
+// The service does 125 a second, and stalls from the first second to the seventh. Later it keeps up, but each try stays open for long.
+func TestAnOverloadDoesNotSustainItself(t *testing.T) {
+	const over = 7 * time.Second
+	for name, c := range map[string]struct {
+		slowFrom, stay time.Duration
+		rests          bool
+		declines       int
+	}{
+		"its client goes on to a slow service": {slowFrom: over, stay: 2 * time.Second, rests: true},
+		"most of the work is declined":         {slowFrom: over, stay: time.Second, declines: 8},
+		"a queue gives way to slow handlers":   {slowFrom: over + 4*time.Second, stay: 800 * time.Millisecond},
+	} {
+		y, freeAt := newYard(), protocol.Time(0)
+		if y.declines = c.declines; c.rests {
+			y.restsFrom = c.slowFrom
+		}
+		if refused, _ := y.offer(28*time.Second, func(int) protocol.Time {
+			switch {
+			case y.now >= c.slowFrom:
+				return y.now + c.stay
+			case y.now >= time.Second && y.now < over:
+				return protocol.Never
+			}
+			freeAt = max(freeAt, y.now) + 8*time.Millisecond
+			return freeAt
+		}); refused > 0 {
+			t.Errorf("%s, and %d were refused twenty seconds after the stall", name, refused)
+		}
+	}
 }

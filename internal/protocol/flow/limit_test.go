@@ -171,12 +171,12 @@ func TestOnlyAStrictLimitIsCutForAModestQueue(t *testing.T) {
 	}
 }
 
-// It takes 300 ms, and answers nothing from the eighth second to the twelfth.
+// It takes 300 ms, and answers nothing for six seconds.
 func TestASlowServiceGetsAllThatItIsOfferedSoonAfterAStall(t *testing.T) {
 	l := NewLimit(RestingPerService)
 	if admitted, _ := drive(&l, func(now protocol.Time) protocol.Time {
 		if now > 8*time.Second {
-			now = max(now, 12*time.Second)
+			now = max(now, 14*time.Second)
 		}
 		return now + 300*time.Millisecond
 	}); admitted < 0.999 {
