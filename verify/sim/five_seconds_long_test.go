@@ -569,3 +569,25 @@ func TestSavedTransactionsAreAnsweredInTimeUnderOverload(t *testing.T) {
 		})
 	}
 }
+
+// The same, where each is begun just before it is saved. The SDK's Begin refuses while its client is backlogged.
+func TestAClientThatSavesWhatItBeginsIsAnsweredInTimeUnderOverload(t *testing.T) {
+	t.Parallel()
+	for _, clients := range []int{1, 4} {
+		for _, perSecond := range []int{2000, 7000} {
+			t.Run(fmt.Sprintf("clients=%d,perSecond=%d", clients, perSecond), func(t *testing.T) {
+				playAsDeployed(t, func(p *plan) { p.savedFirst, p.clientCount = true, clients }, func(w *world) {
+					starve(w.acceptors, 150)
+					stop := w.now + 8*time.Second
+					demandP4(t, w, w.now, stop+2*settleTime, func() {
+						for range perSecond / 100 {
+							if c := pick(w.dice, w.clients...); w.now < stop && !c.machine.Backlogged() {
+								c.later(w.between(us, 2*ms), c.transact)
+							}
+						}
+					})
+				})
+			})
+		}
+	}
+}

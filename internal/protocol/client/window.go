@@ -14,6 +14,7 @@ import (
 type window struct {
 	flow.Line // of *request, with those that have been sent back first
 	bytes     int
+	overdue   int // transactions that still wait for room, and would have been refused by now if they could be
 	bypassing int // eighths of transactions that have bypassed the window; see bypassWindow
 }
 
@@ -38,7 +39,9 @@ func (w *window) vacate(e *request, to place) {
 	case queued:
 		w.Waiting.Remove(e.inLine)
 	}
-	e.place = to
+	if e.place = to; e.overdue && to != sentBack {
+		e.overdue, w.overdue = false, w.overdue-1
+	}
 }
 
 func (w *window) first() *request { return w.Waiting.Front().Value.(*request) }
@@ -52,6 +55,10 @@ func (c *Client) Capacity() int {
 	}
 	return min(len(c.pending)+max(w.Max-w.InFlight, 0)+w.Room(c.Now), MaxSubmissions)
 }
+
+// Backlogged reports whether transactions that cannot be refused have waited for room for as long as others may. Only
+// the owner can keep their wait short, by beginning no more.
+func (c *Client) Backlogged() bool { return c.window.overdue > 0 && len(c.epochs) > 0 }
 
 // enqueue sends a transaction if there is room, and otherwise puts it in line or refuses it.
 func (c *Client) enqueue(e *request) {
