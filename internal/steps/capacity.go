@@ -45,10 +45,9 @@ type capacity struct {
 	proven      float64
 	provenUntil protocol.Time
 
-	// If the limit stands still under overload, the handlers may have become slower than alone says. So the room
-	// is drained now and then, until some work finds few others.
-	checkedAt protocol.Time
-	checked   float64 // recent, then
+	// Work that takes longer than the horizon keeps the limit from growing. It may be in a queue, or the handlers may have
+	// become slower than alone says. So a room that is full is drained now and then, until some work finds few others.
+	drainedAt protocol.Time
 	draining  bool
 }
 
@@ -67,12 +66,6 @@ func (c *capacity) limit(now protocol.Time) int {
 		return fixed + int(max(c.recent, c.proven))
 	}
 	return fixed + int(c.recent)
-}
-
-func (c *capacity) refused(now protocol.Time) {
-	if c.refusedAt = now; c.overloadedAt != 0 && now >= max(c.checkedAt, c.overloadedAt)+flow.LockTime {
-		c.draining, c.checked, c.checkedAt = c.recent < c.checked*9/8, c.recent, now
-	}
 }
 
 func (c *capacity) horizon() time.Duration {
@@ -119,6 +112,9 @@ func (c *capacity) ended(now protocol.Time, e ending) {
 			c.provenUntil = now + Lease
 		} else if now >= c.provenUntil {
 			c.proven = c.recent
+		}
+		if c.overloadedAt != 0 && !e.few && e.took > c.horizon() && now < c.refusedAt+flow.MaxQueueTime && now >= max(c.drainedAt+flow.LockTime, c.provenUntil) {
+			c.draining, c.drainedAt = true, now
 		}
 		if c.queued.observe(max(e.queued, time.Millisecond)); e.few {
 			c.alone = max(c.alone, e.took)

@@ -69,12 +69,13 @@ func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 		return false
 	}
 	if !r.open.Fits(r.byClient[key.Client], 1, limit) {
-		r.refused(now)
+		r.refusedAt = now
 		return false
 	}
 	if p.rooms.Store(rs); !p.left.Load() {
 		p.room, p.client, p.since, p.few = r, key.Client, now, r.open.Total < flow.LeastInFlight
 		r.add(key.Client, +1)
+		r.draining = r.draining && !p.few
 	}
 	return true
 }
