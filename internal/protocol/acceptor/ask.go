@@ -68,6 +68,7 @@ func (rs *responder) answer(from *session, m protocol.Ask) {
 // join adds somebody who waits for the outcome, and who may have told us the participants.
 func (rs *responder) join(c *coordination, from *session, services []string) {
 	c.watch(from.peer)
+	c.seconded = c.seconded || from.account != c.asker
 	if c.wantedAt = rs.now; from.Role == protocol.RoleParticipant {
 		c.heldUntil = rs.now + unwantedAfter
 	}

@@ -21,6 +21,7 @@ type coordination struct {
 	watchers  []protocol.Peer // who is told the outcome
 	wantedAt  protocol.Time   // when one of them last asked
 	heldUntil protocol.Time   // a participant has asked, and is taken to wait until then
+	seconded  bool            // by a credential other than the one that asked first
 	first     string          // the first participant, if the id is all that we have
 	deadline  protocol.Time   // for the votes, whoever is collecting them
 
@@ -36,11 +37,13 @@ type coordination struct {
 	why      protocol.Why // the reason to give if we abort
 
 	// Admission.
-	payer     *account // the submitter's
-	bytes     int      // of its payloads
-	again     bool     // another coordinator may have asked for its votes
-	enteredAt protocol.Time
-	queued    time.Duration // how long its client had waited by then
+	payer      *account    // the submitter's
+	exposes    []*account  // see exposure.go
+	fewExposed [8]*account // which saves most an allocation
+	bytes      int         // of its payloads
+	again      bool        // another coordinator may have asked for its votes
+	enteredAt  protocol.Time
+	queued     time.Duration // how long its client had waited by then
 	reservation
 
 	// Paxos.
@@ -123,4 +126,5 @@ func (uw *underWay) end(c *coordination) {
 	}
 	uw.Cancel(c)
 	uw.admission.leave(c)
+	c.endExposure()
 }

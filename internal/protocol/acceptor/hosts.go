@@ -24,7 +24,7 @@ func (ps *peers) host(s *session) {
 	for _, name := range s.Services {
 		svc := ps.service(name)
 		svc.addAtHost(-svc.atHost)
-		svc.host = shared
+		svc.host, svc.account = shared, s.account
 		svc.addAtHost(svc.limit.Total)
 	}
 }

@@ -10,8 +10,11 @@ import (
 func TestAServicesInventedTransactionsShutOutNobodyElse(t *testing.T) {
 	t.Parallel()
 	const offered = 200
-	play := func(t *testing.T, invented int) {
+	play := func(t *testing.T, invented int, away ...int) {
 		g := newGroup(t, production)
+		for _, i := range away {
+			g.crash(i)
+		}
 		g.service(0, "yard", "yard").willing()
 		vessel, web := g.service(0, "vessel", "vessel"), g.client(0, "web")
 		g.members[0].queueing = 100 * ms
@@ -22,8 +25,10 @@ func TestAServicesInventedTransactionsShutOutNobodyElse(t *testing.T) {
 		web.mustCommit(offered, "yard")
 	}
 	t.Run("control, it asks about one", func(t *testing.T) { play(t, 1) })
-	t.Run("it asks about thousands", func(t *testing.T) {
+	t.Run("it asks about thousands", func(t *testing.T) { play(t, 2000) })
+	t.Run("control, about one while an acceptor is away", func(t *testing.T) { play(t, 1, 2) })
+	t.Run("about thousands while an acceptor is away", func(t *testing.T) {
 		knownbug.Fails(t, "open-20")
-		play(t, 2000)
+		play(t, 2000, 2)
 	})
 }

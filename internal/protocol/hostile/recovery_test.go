@@ -12,6 +12,7 @@ import (
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/paxos"
 	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -98,37 +99,78 @@ func TestAServiceRecoversAllThatItHoldsWhileAnotherFloods(t *testing.T) {
 	g.wantOffender(0, "rogue")
 }
 
+// recoverAll has yard ask a bare majority about the parts that a blackout has left it.
+func recoverAll(t *testing.T, held int, services ...string) {
+	g := newGroup(t, production)
+	e := g.blackout()
+	yard, sessions := g.store("yard", 0, 1)
+	g.store("vessel", 0, 1) // which holds nothing
+	asks := make([]protocol.Ask, held)
+	for i := range asks {
+		asks[i] = g.askAbout(protocol.Epoch{Series: e.Series, Number: e.Number + uint32(i%8)}, services...)
+		yard.held[asks[i].ID] = protocol.Register{}
+	}
+	for round := 0; round < 10 && len(asks) > 0; round++ { // it asks the two acceptors in turn
+		at := sessions[round%2]
+		for _, ask := range asks {
+			at.say(ask)
+		}
+		g.run(500 * ms)
+		asks = slices.DeleteFunc(asks, func(ask protocol.Ask) bool { return at.told[ask.ID] != protocol.Undecided })
+	}
+	if len(asks) > 0 {
+		t.Errorf("after 5 s, %d of %d are still held", len(asks), held)
+	}
+}
+
 // Each of three coordinators may have 16,384 transactions in flight for a service. Here their clients are gone too.
 func TestAServiceRecoversAsManyAsThreeCoordinatorsCanLeaveIt(t *testing.T) {
 	t.Parallel()
-	recoverAll := func(t *testing.T, held int, services ...string) {
-		g := newGroup(t, production)
-		e := g.blackout()
-		yard, sessions := g.store("yard", 0, 1)
-		g.store("vessel", 0, 1) // which holds nothing
-		asks := make([]protocol.Ask, held)
-		for i := range asks {
-			asks[i] = g.askAbout(protocol.Epoch{Series: e.Series, Number: e.Number + uint32(i%8)}, services...)
-			yard.held[asks[i].ID] = protocol.Register{}
-		}
-		for round := 0; round < 10 && len(asks) > 0; round++ { // it asks the two acceptors in turn
-			at := sessions[round%2]
-			for _, ask := range asks {
-				at.say(ask)
-			}
-			g.run(500 * ms)
-			asks = slices.DeleteFunc(asks, func(ask protocol.Ask) bool { return at.told[ask.ID] != protocol.Undecided })
-		}
-		if len(asks) > 0 {
-			t.Errorf("after 5 s, %d of %d are still held", len(asks), held)
-		}
-	}
 	t.Run("control, as many as one can", func(t *testing.T) { recoverAll(t, 1<<14, "yard") })
 	t.Run("three", func(t *testing.T) { recoverAll(t, 3<<14, "yard") })
 	t.Run("three, which another service must veto", func(t *testing.T) {
 		knownbug.Fails(t, "check-5")
 		recoverAll(t, 3<<14, "yard", "vessel")
 	})
+}
+
+// Both services are slow to vote, and the bursts keep growing. Each of three coordinators could leave as many as this one does.
+func TestAServiceIsLeftNoMoreToAbortThanItMayRecover(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, production)
+	var votes []func()
+	for _, name := range []string{"yard", "vessel"} {
+		v := g.service(0, name, name)
+		v.react = func(m protocol.Message) {
+			if p, ok := m.(protocol.Prepare); ok {
+				votes = append(votes, func() { v.say(protocol.Vote{ID: p.ID, Service: name, Prepared: true}) })
+			}
+		}
+	}
+	web, most := g.client(0, "web"), 0
+	for range 12 {
+		for range min(max(2*most, flow.RestingPerService), 1<<14) {
+			web.submit("yard", "vessel")
+		}
+		g.run(20 * ms)
+		if most = max(most, len(votes)/2); most > 8000 {
+			other := g.client(0, "other")
+			id := other.submit("yard", "vessel")
+			if g.run(5 * ms); other.denied[id] != (protocol.Why{}) {
+				t.Fatal("one client has shut another out")
+			}
+			break
+		}
+		for _, vote := range votes {
+			vote()
+		}
+		votes = nil
+		g.run(500 * ms)
+	}
+	if most <= 8000 {
+		t.Fatalf("the limits rose only to %d", most)
+	}
+	recoverAll(t, 3*most, "yard", "vessel")
 }
 
 func TestAClientsLookupsLeaveRoomForItsOwnTransactions(t *testing.T) {
