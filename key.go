@@ -59,7 +59,7 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	for again := true; again; again = err == nil && reply.Failure != nil && c.follow(ctx, p, *reply.Failure) {
 		c.locateKey(ctx, p)
 		reply, err = c.putQuestion(ctx, steps.Outgoing{
-			Service: p.keyService, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)}, Sheddable: true, GivesWay: wasShed(failure),
+			Service: p.keyService, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)}, Sheddable: true, GivesWay: wasShed(failure), Waited: time.Since(p.began),
 		})
 	}
 	switch why := reply.Failure; {

@@ -59,6 +59,8 @@ type Outgoing struct {
 
 	// MaxWait is how long to wait for a reply. If it is 0 the wait has no end, even for a service that is away.
 	MaxWait time.Duration
+	// Waited is how long its try has waited for room already, which counts towards [WaitForRoom].
+	Waited time.Duration
 	// Sheddable has a query wait for room as a try's first call does. With GivesWay it fails at once if the service is full,
 	// and under overload it waits no longer for an answer than for room.
 	Sheddable, GivesWay bool
@@ -279,7 +281,7 @@ func (c *Caller) Tick(now protocol.Time) protocol.Time {
 	c.overloaded.Store(now < c.fullUntil)
 	c.due.Fire(now, func(o *Outgoing) {
 		switch {
-		case (o.waitsForRoom() || o.GivesWay && c.Overloaded()) && now-o.began >= WaitForRoom(o.isNew()):
+		case (o.waitsForRoom() || o.GivesWay && c.Overloaded()) && now-o.began >= max(WaitForRoom(o.isNew())-o.Waited, serviceWait):
 			c.turnAway(o)
 		case o.MaxWait > 0 && o.sent == 0 && now-o.began >= min(o.MaxWait, flow.OutageAfter):
 			c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.NoQuorum}, Fatal: true})

@@ -226,3 +226,26 @@ func TestAnOverloadDoesNotSustainItself(t *testing.T) {
 		}
 	}
 }
+
+// A keyed call can wait at its client's gate, then to reserve its key, and then to ask about it.
+func TestATrysWaitsForRoomShareOneSecond(t *testing.T) {
+	y := newYard()
+	y.Bar([]string{""})
+	w := &wayToYard{yard: y}
+	w.caller = NewCaller(client.New(3, w, func([]protocol.Epoch) {}), w)
+	w.caller.SetEpochs([]protocol.Epoch{{}})
+	y.now = 900 * time.Millisecond // at the gate
+	failed := false
+	o := &Outgoing{Service: "yard", MaxWait: Lease, Waited: y.now, Request: Request{Kind: Reserve, First: true}, Done: func(r Reply) { failed = r.Failure != nil }}
+	o.Encode(1)
+	for w.caller.Call(y.now, o); y.now < flow.OutageAfter+serviceWait+mostWait; y.now += time.Millisecond {
+		for _, refuse := range y.refusals {
+			refuse()
+		}
+		y.refusals = nil
+		w.caller.Tick(y.now)
+	}
+	if !failed {
+		t.Errorf("it still waits after %v", y.now)
+	}
+}
