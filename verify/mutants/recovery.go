@@ -161,7 +161,7 @@ var recoveryBugs = []bug{
 		{protocol, "const queueLead = time.Second", "const queueLead = 0"},
 	}},
 	{"resumed-opener-is-believed", "An epoch is taken for an invented one on its opener's word, while another member is away.", []edit{
-		{protocol, "ad.peers.reachableMembers().Count() == ad.cfg.Size && slices.EqualFunc", "ad.peers.reachable(name.Series.Opener()) && slices.EqualFunc"},
+		{protocol, "ps.reachableMembers().Count() == ps.cfg.Size && slices.EqualFunc", "ps.reachable(s.ID.Opener()) && slices.EqualFunc"},
 	}},
 	{"restarted-member-vouches", "An epoch is taken for an invented one, though a member that may have known better has restarted.", []edit{
 		{protocol, "{ return m.Incarnation == named }", "{ return true }"},
