@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -66,6 +67,36 @@ func TestAnEarlierReleaseIsListedNoNeighboursPart(t *testing.T) {
 		}
 		if listed != current {
 			t.Errorf("whether its release is current is %t, and whether it is listed the part is %t", current, listed)
+		}
+	}
+}
+
+// The yard has had a word, and the vessel has not. One credential for both is first used on a backup that lacks the vessel's work.
+func TestABackupIsRefusedThoughItsNamesHaveDifferentGenerations(t *testing.T) {
+	t.Parallel()
+	for _, lacks := range []string{"nothing", "a mark", "a commit"} {
+		c, data := afterADeath(1)
+		serve := func(data volume, word uint64, names ...string) *contestant {
+			n := c.serveVolume(data, word)
+			n.who.Services = names
+			c.restart(n)
+			c.run(time.Second)
+			return n
+		}
+		c.run(time.Second)
+		part := c.newPart(1)
+		for _, a := range c.acceptors {
+			a.logged(commitIn(0, part))
+		}
+		c.remove(serve(data, 1, "yard"))
+		if lacks != "a commit" {
+			data[seriesOf(part)] = 1
+		}
+		if lacks == "a mark" {
+			c.remove(serve(maps.Clone(data), 0, "vessel"))
+		}
+		if served := serve(data, 0, "vessel", "yard").hasEveryKey(); served != (lacks == "nothing") {
+			t.Errorf("it lacks %s, and whether it is served is %t", lacks, served)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
@@ -100,5 +101,25 @@ func TestABackupIsRefusedOnceAWriteOutsideTransactionsIsOnRecord(t *testing.T) {
 	old := c.serveVolume(backup, 0)
 	if c.runAmong(3*time.Second, c.acceptors[1:]); !old.refused {
 		t.Error("the backup is not refused")
+	}
+}
+
+// A whole group has gone, and one member returns. It lists a part that the service has long since discarded.
+func TestALostGroupsMemberLeavesNoKeyWaitingInSilence(t *testing.T) {
+	t.Parallel()
+	for _, voted := range []bool{false, true} {
+		c, data := afterADeath(2)
+		n, part := c.serveVolume(data, 0), partIn(1, 1)
+		c.heal()
+		for _, a := range c.acceptors[3:] {
+			c.isolate(a)
+		}
+		if c.acceptors[3].logged(identity.ShownRecord(part)); voted {
+			c.accept(part, c.acceptors[3])
+		}
+		c.runAmong(3*time.Second, c.acceptors[:4])
+		if why := n.Machine.(*participant.Participant).Awaits(); n.hasEveryKey() == voted || (why != "") != voted {
+			t.Errorf("whether it lists a vote is %t, whether keys are free is %t, and callers are told %q", voted, n.hasEveryKey(), why)
+		}
 	}
 }

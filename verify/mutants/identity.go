@@ -75,6 +75,9 @@ var identityBugs = []bug{
 	{"update-recorded-unsynced", "A write outside transactions is confirmed before its mark is on the acceptors' disks.", []edit{
 		{protocol, "if s.post.Awaited {", "if false {"},
 	}},
+	{"one-names-word-covers-another", "A word for one name sets aside the marks of another that later shares its credential.", []edit{
+		{protocol, "m.Generation = latest", "_ = latest"},
+	}},
 	{"count-written-twice", "A count whose first write may have taken effect covers the commits since.", []edit{
 		{protocol, "s.skipped += 2", ""},
 	}},
@@ -130,7 +133,7 @@ var identityBugs = []bug{
 		{protocol, "(!p.isFirstOnAWord(view) || p.everyGroupHasListed())", "true"},
 	}},
 	{"doubts-free-keys", "A key is called free while a part that the store lacks may yet commit.", []edit{
-		{protocol, "s.complete && len(s.doubts) == len(s.watch.lacked)", "s.complete"},
+		{protocol, "!s.doubtsAKey() && !p.failed", "!p.failed"},
 	}},
 	{"commits-not-inherited", "Neither a successor nor a new disk is given the commits that no mark covers.", []edit{
 		{protocol, "bd.inherit(m.Commits)", "bd.inherit(nil)"},

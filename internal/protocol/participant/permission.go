@@ -46,7 +46,7 @@ func (p *Participant) MayBegin() bool {
 // that seems free may be one that it has lost.
 func (p *Participant) HasEveryKey() bool {
 	s := p.sharing
-	return s == nil || p.MayBegin() && s.complete && len(s.doubts) == len(s.watch.lacked) && !p.failed
+	return s == nil || p.MayBegin() && s.complete && !s.doubtsAKey() && !p.failed
 }
 
 // uncheckedGroup returns a group that may have commits, and has not passed a test.
@@ -69,13 +69,13 @@ func (s *sharing) hasChecked(g protocol.GroupID) bool { return slices.Contains(s
 // the first moment of a check, in which callers had better wait.
 func (p *Participant) Awaits() string {
 	s := p.sharing
-	if s == nil || s.cleared && s.complete || !p.SpeaksForItsServices() || p.Now < s.explainAt {
+	if s == nil || s.cleared && s.complete && !s.doubtsAKey() || !p.SpeaksForItsServices() || p.Now < s.explainAt {
 		return ""
 	}
-	if g, found := p.uncheckedGroup(s.hasChecked); found {
+	if g, found := p.uncheckedGroup(s.hasChecked); found && !s.complete {
 		return fmt.Sprintf("its store cannot be checked until the service reaches a majority of the acceptors of group %d", g)
 	}
-	if !s.cleared {
+	if !s.cleared || s.doubtsAKey() {
 		return "its store cannot be checked until an earlier transaction is decided; `keelwright pending` says what that waits for"
 	}
 	return ""
