@@ -16,6 +16,7 @@ const identityService, identityKey = "\x00store", "identity"
 // Identity implements [keelwright.Store].
 func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 	sdk.OwnData(ctx)
+	sdk.OfferVetoes(ctx, db.vetoes)
 	sdk.FollowVerdicts(ctx, verdicts{db})
 	value, err := db.Get(identityService, identityKey)
 	if value == nil && err == nil {

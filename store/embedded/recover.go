@@ -3,8 +3,10 @@ package embedded
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // Recover implements [keelwright.Store]. It never waits for a Prepare: one that is running
@@ -30,6 +32,22 @@ func (db *DB) Recover(_ context.Context, part keelwright.Part, raise keelwright.
 		state = keelwright.PartVetoed
 	}
 	return keelwright.Record{State: state}, nil
+}
+
+// vetoes implements [sdk.Vetoes]. The next mark syncs it.
+func (db *DB) vetoes(ctx context.Context, tx [protocol.IDBytes]byte, service string, add bool) (bool, error) {
+	part := keelwright.Part{Tx: tx, Service: service}
+	if add {
+		r, err := db.Recover(ctx, part, keelwright.Register{})
+		return r.State == keelwright.PartVetoed, err
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	state, err := db.state(part)
+	if errors.Is(err, keelwright.ErrForgotten) {
+		return false, nil
+	}
+	return state == keelwright.PartVetoed, err
 }
 
 func (db *DB) setRegister(tx *Tx, r keelwright.Register) {

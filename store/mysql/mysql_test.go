@@ -278,3 +278,10 @@ func TestTheConnectionsOfABurstAreGivenBack(t *testing.T) {
 func TestAReviewTakesNoRoundTripForEachFloor(t *testing.T) {
 	dialect.AReviewTakesNoRoundTripForEachFloor(t)
 }
+
+func TestARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t *testing.T) {
+	store, err := dialect.Open(t.Context(), dialect.Database(t).DSN)
+	sqltest.Check(t, err)
+	defer store.Close()
+	sqltest.ARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t, store.(keelwright.WorkStore), nil)
+}

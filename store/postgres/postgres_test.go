@@ -231,3 +231,11 @@ func TestDatabasesKeepApart(t *testing.T) {
 		t.Fatal("one database lists the other's part")
 	}
 }
+
+func TestARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t *testing.T) {
+	dialect := dialect.Apart(t)
+	store, err := dialect.Open(t.Context(), dialect.Database(t).DSN)
+	sqltest.Check(t, err)
+	defer store.Close()
+	sqltest.ARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t, store.(keelwright.WorkStore), nil)
+}

@@ -39,7 +39,7 @@ func (p *participant) Look(look coreparticipant.Look) {
 		p.awaitDisk(func() {
 			p.job(0, func() {
 				s.syncThrough(through)
-				missing.Marks, missing.Parts = lackedMarks(s.floors, look.Marks), slices.DeleteFunc(slices.Clone(look.Parts), s.has)
+				missing.Marks, missing.Parts = lackedMarks(s.floors, look.Marks), slices.DeleteFunc(slices.Clone(look.Parts), s.hasOrDiscarded)
 			}, func() { p.machine.Looked(p.clock(), missing, ok) })
 		})
 	})
@@ -59,6 +59,13 @@ func (p *participant) Lacking(what coreparticipant.Lack, generation uint64) {
 
 func (s *store) has(part protocol.Part) bool {
 	return s.holds(part) || s.fence[part] || s.belowFloor(part)
+}
+
+// abortOf is the part by whose veto the SDK notes an abort.
+func abortOf(id protocol.ID) protocol.Part { return protocol.Part{ID: id} }
+
+func (s *store) hasOrDiscarded(part protocol.Part) bool {
+	return s.has(part) || s.notes[abortOf(part.ID)].vetoed
 }
 
 func lackedMarks(floors map[protocol.SeriesID]uint32, marks []protocol.Epoch) []protocol.Epoch {

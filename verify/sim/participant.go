@@ -131,7 +131,11 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 	}
 	w.onLearn(p, part, outcome)
 	ok, lost := !w.chance(w.storeErrors), false
+	noted := ok && w.claims && !w.uncounted && outcome == protocol.Aborted && p.machine.MayBeListed(part)
 	p.job(0, func() {
+		if noted && !p.store.belowFloor(part) {
+			p.store.note(abortOf(part.ID), note{vetoed: true})
+		}
 		if lost = outcome == protocol.Committed && !p.store.has(part); ok || w.chance(0.5) {
 			p.store.finish(part, outcome)
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // ErrInspect is an attempt's report that only an inspection can give the vote. Usually the part's
@@ -142,6 +143,12 @@ func (in *Inspector) Confirm(ctx context.Context, part keelwright.Part, findRece
 		return keelwright.ErrConflict
 	}
 	return keelwright.ErrLost
+}
+
+// Vetoes implements [sdk.Vetoes].
+func (in *Inspector) Vetoes(ctx context.Context, tx [protocol.IDBytes]byte, service string, add bool) (bool, error) {
+	found, err := in.Ask(ctx, Question{Part: keelwright.Part{Tx: tx, Service: service}, Veto: add})
+	return found.State == Vetoed, err
 }
 
 // Finish commits or aborts a part of which this replica knows nothing for sure. It calls end if the

@@ -151,3 +151,7 @@ func TestBusyServicesShareTheSessions(t *testing.T) {
 	h.wantNumber(`SELECT free FROM vessels WHERE name = 'borealis'`, 700)
 	h.wantNumber(booked, 300)
 }
+
+func TestARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t *testing.T) {
+	sqltest.ARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t, newHarbor(t).store, request(1, aurora(1)).Payload)
+}
