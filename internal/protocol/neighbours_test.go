@@ -100,3 +100,24 @@ func TestABackupIsRefusedThoughItsNamesHaveDifferentGenerations(t *testing.T) {
 		}
 	}
 }
+
+// Both services move into one store, which is new or is the yard's. Only the yard has had a word before.
+func TestOneWordSuitsNamesOfDifferentGenerations(t *testing.T) {
+	t.Parallel()
+	for _, store := range []protocol.StoreID{2, 3} {
+		c, _ := afterADeath(1)
+		volumes := map[protocol.StoreID]volume{2: {}, 3: {}}
+		serve := func(store protocol.StoreID, word uint64, names ...string) *contestant {
+			n := c.serveVolume(volumes[store], word)
+			n.store, n.who.Services = store, names
+			c.restart(n)
+			c.run(time.Second)
+			return n
+		}
+		c.remove(serve(2, 1, "yard"))
+		refused := serve(store, 0, "vessel", "yard")
+		if c.remove(refused); !refused.refused || !serve(store, refused.offered, "vessel", "yard").hasEveryKey() {
+			t.Errorf("whether store %d is refused is %t, and the generation %d does not let it in", store, refused.refused, refused.offered)
+		}
+	}
+}

@@ -68,7 +68,7 @@ type (
 	}
 
 	// Bound answers a Claim, and is sent again whenever the answer changes. It has the binding of a service that
-	// belongs to another store if there is one, and otherwise that with the highest generation.
+	// belongs to another store if there is one. Its generation is the highest of any of them.
 	Bound struct {
 		Version uint32 // of the answer, within its session
 		Binding
