@@ -16,9 +16,13 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
-// An application declares a table to be sharded by a function keelwright_slot, which takes its row.
-const shardedTables = `pg_proc p JOIN pg_class c ON c.reltype = p.proargtypes[0] AND c.relkind IN ('r', 'p')
-	WHERE p.proname = 'keelwright_slot' AND p.pronargs = 1 AND p.pronamespace = quote_ident(current_schema())::regnamespace`
+// An application declares a table to be sharded by a function keelwright_slot, which takes its row. That also takes the row of
+// a table that inherits from it, which unlike a partition has columns and triggers of its own, and so counts as another.
+const shardedTables = `pg_class c WHERE c.relkind IN ('r', 'p', 'f') AND c.oid IN (WITH RECURSIVE sharded (id) AS (
+	SELECT d.oid FROM pg_proc p JOIN pg_class d ON d.reltype = p.proargtypes[0] AND d.relkind IN ('r', 'p')
+	WHERE p.proname = 'keelwright_slot' AND p.pronargs = 1 AND p.pronamespace = quote_ident(current_schema())::regnamespace
+	UNION SELECT inhrelid FROM sharded JOIN pg_inherits ON inhparent = id JOIN pg_class heir ON heir.oid = inhrelid
+	WHERE NOT heir.relispartition AND heir.relpersistence <> 't') TABLE sharded)`
 
 var errNoTables = keelwright.Decline("it has no sharded table. For each, create the function keelwright_slot(TABLE) RETURNS int in the store's schema: see docs/guides/shards.md")
 
@@ -108,7 +112,7 @@ const sharingRows = `WITH RECURSIVE below (id) AS (SELECT c.oid UNION SELECT inh
 	SELECT id FROM below UNION SELECT relid::oid FROM pg_partition_ancestors(c.oid)`
 
 // Columns go by their names, since shards may have them in different orders.
-const describeTables = `SELECT '', json_build_object('Name', c.relname, 'From', c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
+const describeTables = `SELECT '', json_build_object('Name', c.relname, 'From', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END || c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
 	'Hash', format($$('x' || encode(sha256(convert_to(%L || ROW(%s)::text, 'UTF8')), 'hex'))::bit(60)::bigint$$, c.relname,
 		(SELECT string_agg(format('t.%I', attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)),
 	'Referrers', (SELECT json_agg(json_build_object('Name', conrelid::regclass,

@@ -104,6 +104,21 @@ func TestAPartitionedTableIsGuardedAndMoves(t *testing.T) {
 	b.audit(deposit)
 }
 
+// The service's functions know only the parent, and so would copy the row without its reason.
+func TestATableThatInheritsFromAShardedOneIsComparedAndGuarded(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	for _, branch := range b.branches {
+		must(branch.(sqlBranch).db.Exec(`CREATE TABLE noted () INHERITS (deposits); CREATE TABLE disputed (reason text) INHERITS (noted)`))
+	}
+	first, dispute := b.branches[0].(sqlBranch).db, fmt.Sprintf(`INSERT INTO disputed VALUES ('x', %d, 1, 'late')`, shard.Slots)
+	must(first.Exec(dispute))
+	b.wantError(b.mover().Spread(b.ctx(), 2), "refused")
+	check(first.QueryRow(`DELETE FROM disputed RETURNING reason`).Scan(new(string)))
+	b.moveOnce()
+	_, err := first.Exec(dispute)
+	b.wantError(err, "belongs to another shard")
+}
+
 func TestAMoveStopsAndNamesARowThatIsTooLarge(t *testing.T) {
 	b, source, _ := withTheExample(t, `ALTER TABLE accounts ADD scan text`)
 	customer := customerAt(shard.Slots)
