@@ -32,6 +32,7 @@ func WithShards(generation uint64) Option { return func(o *options) { o.shardedS
 
 func init() {
 	sdk.ClientOf = func(client any) *sdk.Client { return &client.(*Client).conn }
+	sdk.ParticipantOf = func(service any) *sdk.Participant { return service.(*Service).participant }
 	sdk.RoutesOf = func(scope any) (*sdk.Routes, *sdk.Client) {
 		s := scope.(*Scope)
 		if s.client == nil {

@@ -30,8 +30,9 @@ type sharding struct {
 	told    chan struct{} // closed once they have
 	uses    sync.Map      // from *openWork to *slotUse
 
-	risen chan struct{} // wakes keepSlots when the tenure changes
-	kept  atomic.Bool   // once that has made its first round
+	risen    chan struct{} // wakes keepSlots when the tenure changes
+	kept     atomic.Bool   // once that has made its first round
+	hadSlots atomic.Bool   // see AwaitGuard
 
 	stamp    atomic.Uint32 // see shard_losses.go
 	wasWhole atomic.Bool   // if its store had no slots when it started

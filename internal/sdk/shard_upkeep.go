@@ -59,6 +59,45 @@ func (p *Participant) keepSlots(ctx context.Context) {
 // isKept reports whether the participant may say that it is ready, and so that other writers may use a restored store.
 func (s *sharding) isKept() bool { return s == nil || s.kept.Load() }
 
+// ParticipantOf is set by the root package, and takes one of its services.
+var ParticipantOf func(service any) *Participant
+
+// newShardWait is how long a statement waits for a new shard's guard.
+const newShardWait = 10 * time.Second
+
+var errUnguarded = errors.New("the statement was not sent, since this new shard cannot refuse the other shards' rows until the acceptors have admitted it")
+
+// AwaitGuard comes before a statement outside any transaction. At a shard that has never had a slot, it waits for the first round of keepSlots.
+// That cannot come sooner: a store that was given a shard's name by mistake, and is refused, must not be left with guards that stop all its writers.
+func (p *Participant) AwaitGuard(ctx context.Context) error {
+	s := p.sharding
+	if s.isKept() || s.initial.Shard == 0 || s.hadSlots.Load() {
+		return nil
+	}
+	records, err := s.store.ReadSlots(ctx)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if r, _ := shard.DecodeRecord(record); r.Generation > 0 { // no slot moves to a shard that is not guarded
+			s.hadSlots.Store(true)
+			return nil
+		}
+	}
+	for giveUp := time.After(newShardWait); !s.isKept(); {
+		select {
+		case <-ctx.Done():
+			return errors.Join(errUnguarded, ctx.Err())
+		case <-p.done:
+			return errors.Join(errUnguarded, p.err)
+		case <-giveUp:
+			return errUnguarded
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
 func (k *slotKeeper) round(ctx context.Context) error {
 	tenure, closed, servesAll := k.tenure.Load(), map[shard.Record]time.Time{}, true
 	err := k.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) {
