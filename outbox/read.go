@@ -65,7 +65,7 @@ func (r *reader) read(ctx context.Context, s session, choose func(*row) bool, in
 	return batch, more, err
 }
 
-// page shows the next events that follow no undecided one, without their ids and payloads. It returns the number that it has reached.
+// page shows the next events that follow no undecided one, without their payloads. It returns the number that it has reached.
 func (s session) page(ctx context.Context, after, top int64, waiting *undecided, show func(*row)) (upTo int64, err error) {
 	if upTo = top; top-after > pageSize {
 		last, err := s.number(ctx, fmt.Sprintf(`SELECT seq FROM keelwright_outbox WHERE seq > %d ORDER BY seq LIMIT 1 OFFSET %d`, after, pageSize-1))
@@ -81,14 +81,14 @@ func (s session) page(ctx context.Context, after, top int64, waiting *undecided,
 	defer waiting.enter(marks, after, upTo)()
 	return upTo, s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error {
 		e := new(row)
-		if err := rows.Scan(&e.seq, &e.Topic, &e.Key); err != nil {
+		if err := rows.Scan(&e.seq, &e.ID, &e.Topic, &e.Key); err != nil {
 			return err
 		}
 		if e.line = lineOf(e); !waiting.holdsBack(e) {
 			show(e)
 		}
 		return nil
-	}, fmt.Sprintf(`SELECT seq, topic, event_key FROM keelwright_outbox WHERE seq > %d AND seq <= %d ORDER BY seq`, after, upTo))
+	}, fmt.Sprintf(`SELECT seq, id, topic, event_key FROM keelwright_outbox WHERE seq > %d AND seq <= %d ORDER BY seq`, after, upTo))
 }
 
 // forget deletes what was sent. It names the ids too, since a database that has failed over may

@@ -1,0 +1,56 @@
+package outbox_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/outbox"
+	"github.com/keelwright/keelwright/store/mysql"
+	"github.com/keelwright/keelwright/store/postgres"
+)
+
+func TestTwoServicesInOneDatabaseEachPublishTheirOwnEvents(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+		t.Run(string(kind), func(t *testing.T) {
+			server, err := localdb.New(kind)
+			check(t, err)
+			t.Cleanup(func() { check(t, server.Close()) })
+			check(t, server.Create("harbor"))
+			cluster, ctx, openDB := keelwrighttest.New(t), keelwright.Outside(t.Context()), mysql.OpenDB
+			if kind == localdb.Postgres {
+				openDB = postgres.OpenDB
+			}
+			boxes := map[string]*outbox.Outbox{}
+			for _, service := range []string{"customs", "billing"} {
+				profile, err := os.ReadFile(cluster.ServiceProfile(service))
+				check(t, err)
+				pool, _, err := openDB(ctx, server.DSN("harbor"), keelwright.WithProfile(profile))
+				check(t, err)
+				t.Cleanup(func() { check(t, pool.Close()) })
+				boxes[service], err = outbox.Open(ctx, pool)
+				check(t, err)
+				for _, key := range []string{service, "shared"} {
+					check(t, boxes[service].Add(ctx, pool, outbox.Event{Topic: "booked", Key: key, Payload: []byte(service)}))
+				}
+			}
+			var billing, customs broker
+			defer relay(boxes["billing"], billing.publish)()
+			billing.await(t, "billing", 1, 30*time.Second)
+			if time.Sleep(300 * time.Millisecond); len(billing.payloads("customs"))+len(billing.payloads("shared")) > 0 {
+				t.Fatal("billing has published an event of customs, or one that must follow that")
+			}
+			defer relay(boxes["customs"], customs.publish)()
+			customs.await(t, "customs", 1, 30*time.Second)
+			billing.await(t, "shared", 1, 30*time.Second)
+			if got := slices.Compact(slices.Concat(customs.payloads("shared"), billing.payloads("shared"))); !slices.Equal(got, []string{"customs", "billing"}) {
+				t.Errorf("the two brokers have %q", got)
+			}
+		})
+	}
+}
