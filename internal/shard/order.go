@@ -35,7 +35,7 @@ const Emptied = 1
 // onceEmptied is a bit in the generation of such a slot, which it keeps through every later move.
 const onceEmptied = 1 << 32
 
-// firstMoved is the generation that a slot's first move gives it. Below that, it was moved by a release that set no such bit.
+// firstMoved is the least generation that a slot's first move gives it. Below that, it was moved by a release that set no such bit.
 const firstMoved = 1 << 16
 
 // MayHideALoss reports whether a slot of some generation may have been emptied without a record of that.

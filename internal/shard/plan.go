@@ -186,5 +186,23 @@ func (s Survey) Balance(batch int) (m Move, left int) {
 	if m.Generation == 2 {
 		m.Generation = firstMoved
 	}
+	m.Generation = max(m.Generation, s.leastGeneration(m.Generation))
 	return m, left
 }
+
+// leastGeneration is the least of its kind that a move may give. It rises with each restore, since that may have undone a move.
+// A backup of that move's target must seem older than the same move made again, whose rows it lacks.
+func (s Survey) leastGeneration(like uint64) uint64 {
+	var restores uint64
+	for _, t := range s {
+		restores += max(t.Tenure, 1) - 1
+	}
+	least := like&onceEmptied + restores*movesPerRestore%(firstMoved/2) // which keeps [Table.Moves] in range
+	if MayHideALoss(like) {
+		return least
+	}
+	return least + firstMoved
+}
+
+// movesPerRestore is more than a slot's generation rises between two restores.
+const movesPerRestore = 128

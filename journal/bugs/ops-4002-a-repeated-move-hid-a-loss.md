@@ -1,0 +1,13 @@
+# ops-4002. After a move was made again, a repair hid a restored target's loss
+
+**Fixed.** The outside search of the operator's tools found it.
+
+**How it showed.** Every shard was restored to before a move, took bookings, and moved the slots again. The target was then restored from a backup of the first move. The repair named no loss, and `Await` confirmed rows that no shard had.
+
+**Cause.** Both moves gave the slots the same generation.
+
+**Fix.** A move's least generation rises with the shards' tenures, which every restore raises. A move that `9d016a19` has made twice stays as it is.
+
+**Test.** `TestABackupFromAnUndoneMoveIsNotTakenForOneOfItsRepeat` (`verify/e2e/shards`).
+
+**Cost.** None.

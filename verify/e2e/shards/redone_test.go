@@ -1,0 +1,40 @@
+package shards
+
+import (
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// Both shards go back to before a move, which is then made again. So the target has backups from two pasts.
+func TestABackupFromAnUndoneMoveIsNotTakenForOneOfItsRepeat(t *testing.T) {
+	b := newBank(t, newEmbedded).split(2)
+	generations := []uint64{1, 0}
+	backUp := func(n int) string { return b.exchange(n, b.branches[n].(embeddedBranch).dir, 0) }
+	restore := func(n int, backup string) {
+		generations[n]++
+		b.exchange(n, backup, generations[n])
+	}
+	repair := func() {
+		m := b.mover()
+		m.Discard = true
+		check(m.Repair(b.ctx(), 2))
+	}
+	monday := []string{backUp(0), backUp(1)}
+	b.moveOnce()
+	tuesday := backUp(1)
+	restore(0, monday[0])
+	restore(1, monday[1])
+	repair()
+	c := b.dial("desk")
+	id := must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(customerAt(shard.Slots)+"/lost")) }))
+	b.moveOnce()
+	_, err := b.dial("audit").Await(b.ctx(), id, service)
+	check(err) // a control
+
+	restore(1, tuesday)
+	repair()
+	_, err = b.dial("audit").Await(b.ctx(), id, service)
+	b.wantError(err, "cannot tell")
+}
