@@ -14,7 +14,8 @@ import (
 
 // By returns a context whose steps and joined calls go to the shard that has a key, such as a customer's number.
 // [Op.By] does the same for an operation. A service without shards has every key, so callers can give theirs
-// before it is split. An empty key is none. docs/guides/shards.md has the rest.
+// before it is split. An empty key is none. Outside a transaction, a call with a key is refused.
+// docs/guides/shards.md has the rest.
 func By(ctx context.Context, key string) context.Context { return shard.With(ctx, slotOf(key)) }
 
 // Slot returns a key's slot, from 1 to 1,024: one more than the first ten bits of its SHA-256 hash.

@@ -86,3 +86,15 @@ func movingOutcome(service string, redirect shard.Redirect) (keelwright.Receipts
 	why := &protocol.Why{Cause: protocol.Abandoned, Service: shard.Name(service, int(redirect.Owner)), Reason: redirect.Error()}
 	return steps.Failed(why), fmt.Errorf("%s did not join (if this lasts, see that calls reach the shard in their header %s): %w", service, ShardHeader, &redirect)
 }
+
+var errKeyOutside = fmt.Errorf("%w: nothing was sent, since only a call in a transaction finds the shard of the key from keelwright.By: "+
+	`make the call inside Run, or give one that needs no shard keelwright.By(ctx, "")`, keelwright.ErrInvalid)
+
+// CheckOrdinary returns an error unless a call with this context may be sent as it is. One with a key would reach
+// the first shard, which would find none of its rows and answer as if there were none.
+func CheckOrdinary(ctx context.Context) error {
+	if err := sdk.CheckOutside(ctx); err != nil || !shard.From(ctx).Valid() {
+		return err
+	}
+	return errKeyOutside
+}

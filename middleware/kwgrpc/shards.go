@@ -10,7 +10,7 @@ import (
 	"github.com/keelwright/keelwright/internal/propagation"
 )
 
-// ShardedDialOptions is [DialOptions] for a service with shards. Each call whose context has [keelwright.By] is sent on its
+// ShardedDialOptions is [DialOptions] for a service with shards. Each joined call whose context has [keelwright.By] is sent on its
 // shard's connection, which must be a plain one, without these options. The first shard is number 0. DialOptions will do
 // if a proxy routes by the header keelwright-shard.
 func ShardedDialOptions(service string, conns func(shard int) (*grpc.ClientConn, error), opts ...grpc.DialOption) []grpc.DialOption {

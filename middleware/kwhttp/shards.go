@@ -8,7 +8,7 @@ import (
 	"github.com/keelwright/keelwright/internal/propagation"
 )
 
-// Shards is a base for [Transport] that sends each request whose context has [keelwright.By] to its shard's host and port.
+// Shards is a base for [Transport] that sends each joined request whose context has [keelwright.By] to its shard's host and port.
 // The first shard is number 0. If base is nil, [http.DefaultTransport] sends the requests. It is not needed
 // if a proxy routes by the header keelwright-shard.
 func Shards(host func(shard int) string, base http.RoundTripper) http.RoundTripper {

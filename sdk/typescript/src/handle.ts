@@ -44,7 +44,9 @@ export class Handle {
   readonly fetch = (service: string, input: string | URL | Request, init?: RequestInit): Promise<Response> => {
     if (this.#place instanceof Scope) return joinedCall(this.#place, service, this.#fetch, input, init);
     const refusal = refusalUnlessOrdinary(this.#place);
-    return refusal ? Promise.reject(refusal) : this.#fetch(input, init);
+    if (refusal) return Promise.reject(refusal);
+    if (service.includes("#")) return Promise.reject(new UsageError("nothing was sent, since only a call in a transaction finds the shard of its key: make it inside run, or give it no key"));
+    return this.#fetch(input, init);
   };
 
   /**

@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import express from "express";
 import fastify from "fastify";
-import { Conflict, Decline, type Handle, Keelwright, ordinary } from "keelwright";
+import { by, Conflict, Decline, type Handle, Keelwright, ordinary } from "keelwright";
 
 import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf } from "./harness.mjs";
 
@@ -27,6 +27,11 @@ test("the same handler serves a request with no ticket as an ordinary one, on th
   await checkJoined(async (tx) => assert.equal(await (await call(tx, url)).json(), true), ["a"]);
   for (let i = 0; i < 2; i++) assert.equal(await (await fetch(url)).json(), false);
   assert.deepEqual(await notes(), ["a", "a", "a"]);
+});
+
+test("a call with a key is refused outside a transaction", async (t) => {
+  const url = await listen(t, app().use(noting("a", (tx) => tx.fetch(by("yard", "acme"), "data:,sent").catch((e: Error) => new Response(e.message)))));
+  assert.match(await (await fetch(url)).text(), /finds the shard/);
 });
 
 test("a response arrives as it was made, under a mounted router, and the handler does not see the ticket", async (t) => {

@@ -31,7 +31,7 @@ class Transport(httpx.BaseTransport):
         self._base = base or httpx.HTTPTransport()
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        if not (scope := _scope_of(request)):
+        if not (scope := _scope_of(request, self._service)):
             return self._base.handle_request(request)
         call = _Call(scope, self._service, request)
         call.begin(scope.ask(call.request))
@@ -65,7 +65,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._reporting: set[asyncio.Task[None]] = set()
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        if not (scope := _scope_of(request)):
+        if not (scope := _scope_of(request, self._service)):
             return await self._base.handle_async_request(request)
         call = _Call(scope, self._service, request)
         asking = asyncio.create_task(scope.ask_async(call.request))
@@ -163,7 +163,7 @@ class _Call:
         return self._called | {"detail": describe(error)}
 
 
-def _scope_of(request: httpx.Request) -> Scope | None:
+def _scope_of(request: httpx.Request, service: str) -> Scope | None:
     usage = 'extensions={"keelwright": tx}'
     if "keelwright" not in request.extensions:
         refuse_unless_ordinary("this request has no handle", f"give it {usage}")
@@ -171,6 +171,8 @@ def _scope_of(request: httpx.Request) -> Scope | None:
         return scope
     else:
         refuse_unless_ordinary("this request has the handle of a route that is in no transaction", "inside run, give it the function's own", tx._ordinary)
+    if "keelwright_by" in request.extensions or "#" in service:
+        raise UsageError("nothing was sent, since only a call in a transaction finds the shard of its key: make it inside run, or give it no key")
     return None
 
 

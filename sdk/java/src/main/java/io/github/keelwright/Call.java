@@ -27,6 +27,13 @@ final class Call {
   private final String pathAndQuery;
   private JsonNode next; // says where the next try goes
 
+  /** Refuses an ordinary call with a key. It would reach the first shard, which would answer as if the key had no rows. */
+  static void checkOrdinary(String service) {
+    if (service.contains("#")) {
+      throw new IllegalStateException("nothing was sent, since only a call in a transaction finds the shard of its key: make it inside run, or give it no key");
+    }
+  }
+
   Call(Scope scope, String service, String method, URI uri) {
     URI sent = URI.create(uri.toASCIIString());
     String path = sent.getRawPath() == null || sent.getRawPath().isEmpty() ? "/" : sent.getRawPath();

@@ -70,6 +70,13 @@ class HttpTest {
     return HttpRequest.newBuilder(server.uri(target)).build();
   }
 
+  @Test
+  void aCallWithAKeyIsRefusedOutsideATransaction() {
+    var keyed = new KeelwrightHttpClient(Keelwright.by("billing", "acme"), HttpClient.newHttpClient());
+    var e = assertThrows(IllegalStateException.class, () -> Scope.outside(() -> keyed.send(get("/"), java.net.http.HttpResponse.BodyHandlers.discarding())));
+    assertTrue(e.getMessage().contains("finds the shard"), e.getMessage());
+  }
+
   /** Checks that a joined call commits, and gets the same response as one that does not join. */
   private static void respondsAlike(String target, WebServer.Routes routes) throws Exception {
     handler = routes;
