@@ -38,6 +38,7 @@ func deliver(ctx context.Context, authority string, validFor time.Duration, issu
 			return err
 		}
 		for path, p := range profiles {
+			path = target(path)
 			if abandoned, err := config.Load(path + draft); err == nil {
 				a.Issued = slices.DeleteFunc(a.Issued, func(i config.Issue) bool { return i.Key == abandoned.Credential().Key && !i.Replaced })
 			}
@@ -48,7 +49,7 @@ func deliver(ctx context.Context, authority string, validFor time.Duration, issu
 		return nil
 	}, func() (err error) {
 		for path := range profiles {
-			err = errors.Join(err, install(path+draft, path))
+			err = errors.Join(err, install(target(path)+draft, target(path)))
 		}
 		return err
 	})

@@ -1,0 +1,27 @@
+//go:build unix
+
+package provision
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+func TestARewrittenFileKeepsItsLinkItsOwnerAndItsMode(t *testing.T) {
+	safe, link, owner := filepath.Join(t.TempDir(), "authority.toml"), filepath.Join(t.TempDir(), "authority.toml"), os.Getuid()
+	if owner == 0 {
+		owner = 4321
+	}
+	if err := errors.Join(os.WriteFile(safe, []byte("old"), 0o600), os.Chmod(safe, 0o640), os.Chown(safe, owner, -1), os.Symlink(safe, link),
+		rewrite(link, func(draft string) error { return os.WriteFile(draft, []byte("new"), 0o600) })); err != nil {
+		t.Fatal(err)
+	}
+	text, _ := os.ReadFile(safe)
+	info, _ := os.Stat(link)
+	if uid := info.Sys().(*syscall.Stat_t).Uid; string(text) != "new" || info.Mode() != 0o640 || int(uid) != owner {
+		t.Errorf("the linked file has %q, the mode %v and the owner %d", text, info.Mode(), uid)
+	}
+}
