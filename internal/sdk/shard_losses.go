@@ -65,8 +65,12 @@ func (s *sharding) stampNow() []byte {
 
 // checkKept follows the finding of a part's receipt.
 func (h *Host) checkKept(ctx context.Context, q *steps.Query) error {
-	if h.p.sharding.stampNow() == nil {
+	if h.p.sharding == nil {
 		return nil
+	} else if h.p.sharding.stampNow() == nil { // but another replica may just have been told
+		if err := h.p.renewStamp(ctx); err != nil || h.p.sharding.stampNow() == nil {
+			return err
+		}
 	}
 	stamp, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
 		return h.store.Claim(ctx, work, stampKey(q.Part), nil)

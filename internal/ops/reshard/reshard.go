@@ -200,7 +200,7 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 		}
 		task.Tenure, task.More = tenures[task.Shard].Tenure, task.Op == shard.Settle && shard.MayHideALoss(task.Generation)
 		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return e.Generation < task.Generation }) {
-			return false, m.empty(ctx, task)
+			return false, m.empty(ctx, s, task)
 		}
 		if err := m.carryOut(ctx, task); err != nil || task.Op != shard.Settle {
 			return false, err
@@ -215,8 +215,12 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 	})
 }
 
-// empty opens slots without their rows, but only at a shard whose records will say so.
-func (m *Mover) empty(ctx context.Context, task shard.Task) error {
+// empty opens slots without their rows, but only at a shard whose records will say so. Their former owners
+// hear of it first, since until then only the slots' want of an owner keeps their receipts from confirming the rows.
+func (m *Mover) empty(ctx context.Context, s shard.Survey, task shard.Task) error {
+	if err := m.tellFormerOwners(ctx, s, task.Range, task.Shard); err != nil {
+		return err
+	}
 	return m.transact(ctx, func(ctx context.Context) error {
 		result, err := m.order(ctx, task.Shard, shard.Settle, task.Head, nil)
 		if err == nil && len(result) == 0 {
@@ -242,16 +246,23 @@ func (m *Mover) tooOld(n int, slots shard.Range) error {
 // tellEmptied names slots that were opened without their rows. Their records say so until it has, so no failure hides them.
 func (m *Mover) tellEmptied(ctx context.Context, s shard.Survey, task shard.Task) error {
 	m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without some or all of their rows and keys", m.name(task.Shard), task.Range)
+	if err := m.tellFormerOwners(ctx, s, task.Range, task.Shard); err != nil {
+		return err
+	}
+	return m.carryOut(ctx, task)
+}
+
+func (m *Mover) tellFormerOwners(ctx context.Context, s shard.Survey, slots shard.Range, owner int) error {
 	for n, t := range s {
-		if t.Any(task.Range, func(e shard.Entry) bool {
+		if n != owner && t.Any(slots, func(e shard.Entry) bool {
 			return e.Phase == shard.Leftover || e.Phase == shard.Absent && e.Generation > 0
 		}) {
-			if err := m.keep(ctx, n, task.Head); err != nil {
+			if err := m.keep(ctx, n, shard.Head{Range: slots, Move: shard.Emptied}); err != nil {
 				return err
 			}
 		}
 	}
-	return m.carryOut(ctx, task)
+	return nil
 }
 
 // endCopy disowns a copy that was under way, and leaves its rows until every slot has an owner. If its source has been
