@@ -25,6 +25,7 @@ func participantConfig(store Store, trace Trace) sdk.ParticipantConfig {
 		cfg.Work = workAdapter{s}
 	}
 	cfg.Shards, _ = store.(shard.Store)
+	cfg.Fitness, _ = store.(sdk.Fitness)
 	if trace.Vote != nil {
 		cfg.OnVote = func(part protocol.Part, prepared bool) { trace.Vote(publicPart(part), prepared) }
 	}

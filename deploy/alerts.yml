@@ -71,6 +71,14 @@ groups:
           summary: "No acceptor can reach {{ $labels.participant }}, so its transactions are refused."
           runbook: a-stuck-participant
 
+      - alert: KeelwrightStoreFailing
+        expr: max by (participant) (keelwright_service_store_failing) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The store of {{ $labels.participant }} takes no work. `keelwright status` says why."
+          runbook: a-stuck-participant
+
       - alert: KeelwrightServiceSlow
         expr: max by (participant) (keelwright_service_latency_seconds and keelwright_service_in_flight > 0) > 1
         for: 2m

@@ -37,6 +37,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelwrightNoMajority", group="1"}', value: 1}
 
+  - name: a connected service whose store takes no work is a page
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelwright", instance="a"}', values: 1x4}
+      - {series: 'keelwright_service_connected{participant="yard"}', values: 1x4}
+      - {series: 'keelwright_service_store_failing{participant="yard"}', values: 0 1 1 1}
+    promql_expr_test:
+      - expr: count by (alertname, participant) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeelwrightStoreFailing", participant="yard"}', value: 1}
+
   - name: declining is no failure, and timing out is
     interval: 1m
     input_series:

@@ -15,6 +15,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 func statusCommand() *cobra.Command {
@@ -31,7 +32,7 @@ transactions are refused while it has its limit of votes in flight. Its failed t
 before they were submitted, as in a step; "keelwright why" has their reasons.
 
 The exit status is 1 if no acceptor can take new transactions, or if a service that is named
-is not connected to every acceptor that can.`,
+is not connected to every acceptor that can, or has a shard or a replica that takes no work.`,
 		Example: `  keelwright status
   keelwright status yard billing   # fails unless both can be reached
   keelwright status --profile prod/admin.toml --json | jq .serving`,
@@ -92,7 +93,25 @@ func (r statusReport) require(services []string) error {
 		for _, a := range r.Acceptors {
 			if r.takesWork(a) && !slices.ContainsFunc(a.View.Services, func(s admin.Service) bool { return s.Name == name && s.Connected }) {
 				return fmt.Errorf("the service %q is not connected to acceptor %d: check that it runs, and read its log", name, a.Acceptor)
+			} else if r.takesWork(a) {
+				if err := requireWell(a, name); err != nil {
+					return err
+				}
 			}
+		}
+	}
+	return nil
+}
+
+// requireWell fails if the service, or any shard of it, is known to refuse work.
+func requireWell(a admin.Answer[admin.Status], name string) error {
+	for _, s := range a.View.Services {
+		switch {
+		case s.Name != name && shard.Service(s.Name) != name:
+		case !s.Connected:
+			return fmt.Errorf("the shard %q is not connected to acceptor %d: check that it runs, and read its log", s.Name, a.Acceptor)
+		case s.StoreError != "":
+			return fmt.Errorf("a replica of %q takes no work: %s", s.Name, s.StoreError)
 		}
 	}
 	return nil

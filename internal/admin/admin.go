@@ -148,7 +148,7 @@ type Service struct {
 	KeptLists   int           `json:"kept_lists,omitempty"` // past retention, because it has not settled them
 
 	Absence         string        `json:"absence,omitempty"`     // why it is not connected
-	StoreError      string        `json:"store_error,omitempty"` // why a replica's store does not answer
+	StoreError      string        `json:"store_error,omitempty"` // why a replica's store does not answer, or takes no work
 	OldestUnapplied time.Duration `json:"oldest_unapplied_ns,omitempty"`
 	// FailedTries counts, by cause, the tries that it failed before any coordinator took them up. Each client tells one
 	// acceptor, and these count from the process's start.

@@ -125,6 +125,7 @@ func (o output) rejections(r admin.Rejections) {
 func (o output) service(s admin.Service) {
 	label := []string{"participant", s.Name} // Kubernetes has a use for "service"
 	o.gauge("service_connected", "1 while it can reach the service.", bit(s.Connected), label...)
+	o.gauge("service_store_failing", "1 while a replica says that its store takes no work.", bit(s.StoreError != ""), label...)
 	o.gauge("service_latency_seconds", "How long it expects a vote to take. It rises as soon as votes stop.", s.Latency.Seconds(), label...)
 	o.gauge("service_in_flight", "Votes that it is waiting for.", float64(s.InFlight), label...)
 	o.gauge("service_limit", "How many it will wait for before it refuses transactions.", float64(s.Limit), label...)

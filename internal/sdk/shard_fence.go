@@ -34,6 +34,8 @@ type sharding struct {
 	kept     atomic.Bool   // once that has made its first round
 	hadSlots atomic.Bool   // see AwaitGuard
 
+	inDoubt atomic.Bool // some slot was, in its last
+
 	stamp    atomic.Uint32 // see shard_losses.go
 	wasWhole atomic.Bool   // if its store had no slots when it started
 

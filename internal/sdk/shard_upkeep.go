@@ -100,9 +100,12 @@ func (p *Participant) AwaitGuard(ctx context.Context) error {
 
 func (k *slotKeeper) round(ctx context.Context) error {
 	tenure, closed, servesAll := k.tenure.Load(), map[shard.Record]time.Time{}, true
+	inDoubt := false
+	defer func() { k.inDoubt.Store(inDoubt) }()
 	err := k.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) {
 		// A later tenure means that this process is the one which is behind.
 		restored := r.Phase.Owned() && r.Tenure < tenure
+		inDoubt = inDoubt || restored || r.Phase == shard.Doubted
 		servesAll = servesAll && r.Phase == shard.Open && !restored
 		if restored || r.Phase != shard.Closed && r.Phase != shard.Drained {
 			return shard.Doubted, restored

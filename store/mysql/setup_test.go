@@ -85,7 +85,7 @@ func TestMariaDBTakesNoNewWorkUntilItsOperatorAcceptsTheRiskOfACrash(t *testing.
 	wantRefused := func(store *mysql.Store) {
 		t.Helper()
 		_, err := holdAny(t, store, 5) // as a step
-		for _, err := range []error{err, store.Prepare(ctx, next)} {
+		for _, err := range []error{err, store.Prepare(ctx, next), store.CheckFit(ctx)} {
 			if text := fmt.Sprint(err); !strings.Contains(text, accept) || !strings.Contains(text, "MySQL 8.4") {
 				t.Fatalf("new work got %v, want a refusal that says what to do", err)
 			}

@@ -34,6 +34,23 @@ type survey struct {
 // refusal is the answer to all new work, or nil.
 func (s *survey) refusal() error { return errors.Join(s.unfit, s.risk) }
 
+// CheckFit returns why the store takes no new work, or nil. A service reports that to `keelwright status`.
+func (s *Store) CheckFit(ctx context.Context) error {
+	last := s.surveyed.Load()
+	if last.refusal() == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fitnessWait)
+	defer cancel()
+	if current, err := s.resurvey(ctx); err == nil { // with no work, nothing else would notice that the server has been mended
+		last = current
+	}
+	return last.refusal()
+}
+
+// fitnessWait is short, since the outcomes of a dead replica's parts wait meanwhile. The survey goes on.
+const fitnessWait = 100 * time.Millisecond
+
 // A version changes when a statement begins that could change a survey, and when a setting does.
 type version struct {
 	life       uint64 // see serverLife
