@@ -45,7 +45,7 @@ export class Handle {
     if (this.#place instanceof Scope) return joinedCall(this.#place, service, this.#fetch, input, init);
     const refusal = refusalUnlessOrdinary(this.#place);
     if (refusal) return Promise.reject(refusal);
-    if (service.includes("#")) return Promise.reject(new UsageError("nothing was sent, since only a call in a transaction finds the shard of its key: make it inside run, or give it no key"));
+    if (service.includes("#")) return Promise.reject(new UsageError({ message: "nothing was sent, since only a call in a transaction finds the shard of its key: make it inside run, or give it no key" }));
     return this.#fetch(input, init);
   };
 
