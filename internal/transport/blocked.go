@@ -31,3 +31,8 @@ func (o *outbox) blocked(now time.Duration, largest uint64) bool {
 	b.packet, b.sends, b.stake = oldest.packet, oldest.sends, min(oldest.sends-b.sends, blockedCopies/2) // one outage proves nothing
 	return b.missed >= blockedCopies && now-b.since >= blockedAfter
 }
+
+// mayHaveBeenBlocked is for a session that has ended. The peer does not say why it closed one, but we missed its packets then.
+func (s *session) mayHaveBeenBlocked() bool {
+	return s.over == errBlocked || s.over == errClosedByPeer && s.lossIn.report() > 0
+}

@@ -272,3 +272,16 @@ func TestADialerMovesToTCPWhenLargePacketsStopPassing(t *testing.T) {
 		})
 	}
 }
+
+func TestADialerMovesToTCPWhenOnlyTheListenersLargePacketsAreLost(t *testing.T) {
+	s := newSite(t, nothing)
+	client, peer, _ := s.connect()
+	for client.overTCP(peer) {
+		peer = receive(t, "a session on UDP", client.connected)
+	}
+	s.drop(func(p transport.Packet) bool { return largeUDP(p) && p.Addr.Port() != s.server.Addr().Port() })
+	client.Do(func(time.Duration) { client.endpoint.Send(peer, make([]byte, 2000)) })
+	if !client.overTCP(receive(t, "another session", client.connected)) {
+		t.Error("the next session is not on TCP")
+	}
+}

@@ -10,4 +10,4 @@
 
 **Tests.** `TestADialerMovesToTCPWhenLargePacketsStopPassing`, and those of `blocked_test.go` (`internal/transport`).
 
-**Cost.** If only the listener's large packets are lost, the dialer first waits five seconds for a handshake over UDP.
+**Cost.** None.
