@@ -32,7 +32,8 @@ func (s *Service) Enlist(ctx context.Context) (context.Context, *Call, error) {
 	case scope.call != nil && scope.call.host == s.host:
 		return scope.call.ctx, scope.call, nil
 	case s.host.IsShard():
-		return nil, nil, fmt.Errorf("%w: this database is one shard of its service, and may not own the rows: reach the service by a step or a joined call, with By", ErrInvalid)
+		scope.fail(errEnlistedShard) // or a function that ignores the error would commit without its write
+		return nil, nil, errEnlistedShard
 	}
 	e := scope.enlistment(s)
 	if e == nil {
@@ -53,6 +54,8 @@ func (s *Service) Enlist(ctx context.Context) (context.Context, *Call, error) {
 	}
 	return e.call.ctx, e.call, nil
 }
+
+var errEnlistedShard = fmt.Errorf("%w: this database is one shard of its service, and may not own the rows: reach the service by a step or a joined call, with By", ErrInvalid)
 
 func (s *Scope) enlistment(service *Service) *enlistment {
 	s.mu.Lock()
