@@ -820,3 +820,16 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-4202](check-4202-a-repeated-submit-waits-out-a-pause.md) | A repeated `Submit` waits out a pause, though its transaction is decided | open |
 | [lang-4001](lang-4001-a-table-generator-gave-ids-twice.md) | After an abort, Hibernate's table generator gave the same ids twice | fixed |
 | [lang-4002](lang-4002-a-retry-reused-an-entity.md) | With Hibernate, a retry erased a committed update or committed half a booking | fixed |
+| [core-4101](core-4101-a-path-blocked-towards-the-dialer.md) | If only an acceptor's large packets were lost, nobody moved to TCP | fixed |
+| [lang-4003](lang-4003-a-relay-took-another-services-events.md) | In a shared database, one service's relay took another's events | fixed |
+| [lang-4004](lang-4004-a-key-outside-a-transaction.md) | Outside a transaction, a call with a key went to the first shard | fixed |
+| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | open |
+| [lang-4006](lang-4006-an-ignored-refusal-at-a-shard.md) | A function that ignored a shard's refusal of its direct write committed the rest | fixed |
+| [ops-4001](ops-4001-a-move-dropped-an-heirs-columns.md) | A move dropped the columns of a table that inherits from a sharded one | fixed |
+| [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md) | After a move was made again, a repair hid a restored target's loss | fixed |
+| [ops-4003](ops-4003-status-passed-a-store-that-took-no-work.md) | `status NAME` exited with 0 while nothing could commit at that service | fixed |
+| [ops-4004](ops-4004-a-replica-confirmed-an-emptied-slot.md) | For two seconds after a repair, a shard's other replicas confirmed lost changes | fixed |
+| [ops-4005](ops-4005-a-rewrite-replaced-a-link.md) | Rewriting the authority or a profile replaced its symbolic link, and its owner | fixed |
+| [record-4001](record-4001-names-of-different-generations.md) | A backup was served if its credential's names had different generations | fixed |
+| [record-4003](record-4003-a-lost-groups-member-held-up-keys.md) | One member of a lost group returned, and every keyed call hung | fixed |
+| [record-4004](record-4004-a-word-that-never-worked.md) | A refusal named a word that never worked | fixed |
