@@ -55,8 +55,8 @@ const (
 	// maxCount is where a process draws a new mark, before its count can overflow.
 	maxCount = 1 << 31
 
-	// probeAfter is how long a store that is full of prepares may be silent, before we find out whether its handlers are just slow.
-	probeAfter = 100 * time.Millisecond
+	// A store that is full of prepares has slow handlers if it is silent for queueSilence, with at most fewOutcomes to apply.
+	queueSilence, fewOutcomes = 100 * time.Millisecond, 8
 
 	// partingWait is how long a process that is leaving waits for its last mark.
 	partingWait = time.Second

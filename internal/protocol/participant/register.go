@@ -110,6 +110,7 @@ func (p *Participant) Recovered(now protocol.Time, part protocol.Part, r protoco
 		local.promised = protocol.Higher(local.promised, r.Register.Promised)
 	}
 	p.recoveries.note(now, now-job.beganAt)
+	p.noteAnswer(0)
 	if job.limited {
 		job.limited = false
 		p.inquiries.running--

@@ -22,9 +22,8 @@ type window struct {
 	// HasWork says whether a Prepare is for work that holds locks already, and so must not wait. By default none is.
 	HasWork func(protocol.Prepare) bool
 
-	prepares                  flow.Allowance
-	begun, passed             int // prepares are numbered, and those up to passed have returned or been overtaken
-	probeWanted, probeFollows int // so many precede the next sync, and the running one; 0 unless it is a probe
+	prepares      flow.Allowance
+	begun, passed int // prepares are numbered, and those up to passed have returned or been overtaken
 
 	outcomes    flow.Allowance
 	parts       [applying + 1]int // by load
@@ -32,9 +31,10 @@ type window struct {
 	lateSince   protocol.Time     // 0 unless the last outcome was applied late
 	behindUntil protocol.Time
 
-	line                     []waitingPrepare
-	inLine                   map[protocol.ID]waitingTransaction
-	answeredAt, workingSince protocol.Time // the store's last answer, and its first since a silence
+	line                   []waitingPrepare
+	inLine                 map[protocol.ID]waitingTransaction
+	answeredAt             protocol.Time // the store's last answer
+	workedAt, workingSince protocol.Time // its last that shortened a queue, and the first of those since a pause
 }
 
 // A load is how a part counts in the window.
@@ -70,7 +70,7 @@ func newWindow() window {
 
 // count changes how a part counts.
 func (p *Participant) count(s *localPart, as load) {
-	p.outcomes.Advance(p.Now, p.parts[applying] > 0)
+	p.outcomes.Advance(p.Now, p.parts[applying])
 	p.parts[s.load]--
 	p.parts[as]++
 	if s.client != "" && (s.load == exempt) != (as == exempt) {
@@ -94,7 +94,7 @@ func (p *Participant) exemptOverdue(tx *transaction) {
 
 // notePrepareBegun numbers a Prepare. One that could pass the line takes no number, or enough of them would stop the line for good.
 func (p *Participant) notePrepareBegun(s *localPart, m protocol.Prepare) {
-	if p.prepares.Advance(p.Now, p.begun > p.passed); !p.HasWork(m) {
+	if p.prepares.Advance(p.Now, p.begun-p.passed); !p.HasWork(m) {
 		p.begun++
 	}
 	p.count(s, exempt)
@@ -113,8 +113,11 @@ func (p *Participant) notePrepareEnded(s *localPart, prepared bool) {
 
 // noteAnswer follows the return of a call that was made after so many prepares.
 func (p *Participant) noteAnswer(follows int) {
-	if p.Now >= p.answeredAt+flow.MaxQueueTime {
-		p.workingSince = p.Now
+	if follows > p.passed || p.parts[applying] > flow.LeastInFlight {
+		if p.Now >= p.workedAt+flow.MaxQueueTime {
+			p.workingSince = p.Now
+		}
+		p.workedAt = p.Now
 	}
 	p.answeredAt = p.Now
 	p.overtake(follows)
@@ -122,7 +125,7 @@ func (p *Participant) noteAnswer(follows int) {
 
 func (p *Participant) overtake(follows int) {
 	if follows > p.passed {
-		p.prepares.Advance(p.Now, true)
+		p.prepares.Advance(p.Now, p.begun-p.passed)
 		p.prepares.Done(follows-p.passed, p.begun-p.passed)
 		p.passed = follows
 	}
@@ -131,7 +134,7 @@ func (p *Participant) overtake(follows int) {
 // noteOutcomeApplied follows a Finish that has succeeded. After a stall the late ones come all at once, and in a queue they keep coming.
 func (p *Participant) noteOutcomeApplied(s *localPart) {
 	switch {
-	case p.Now-s.loadSince < flow.CongestedAfter:
+	case p.Now-s.loadSince < flow.CongestedAfter, !p.outcomes.Tested(p.parts[applying]):
 		p.lateSince = 0
 	case p.lateSince == 0:
 		p.lateSince = p.Now
@@ -139,7 +142,7 @@ func (p *Participant) noteOutcomeApplied(s *localPart) {
 		p.behindUntil = p.Now + flow.LockTime
 	}
 	p.noteAnswer(s.follows)
-	p.outcomes.Advance(p.Now, p.parts[applying] > 0)
+	p.outcomes.Advance(p.Now, p.parts[applying])
 	p.outcomes.Done(1, p.parts[handling]+p.parts[deciding]+p.parts[applying])
 }
 
@@ -162,8 +165,8 @@ func (p *Participant) overloaded() bool {
 }
 
 func (p *Participant) hasRoom() bool {
-	p.prepares.Advance(p.Now, p.begun > p.passed)
-	p.outcomes.Advance(p.Now, p.parts[applying] > 0)
+	p.prepares.Advance(p.Now, p.begun-p.passed)
+	p.outcomes.Advance(p.Now, p.parts[applying])
 	queued := p.begun - p.passed
 	coming := queued
 	if p.Now < p.behindUntil || p.parts[applying] > max(flow.LeastInFlight, p.parts[handling]/8) {
@@ -206,8 +209,11 @@ func (p *Participant) serveLine() protocol.Time {
 			p.takeUp(first.from, first.Prepare, p.Now-first.since)
 		case p.Now >= refuseAt:
 			p.voteBusy(first.from, first.Prepare)
+		case p.Now >= p.slowHandlersFrom():
+			p.overtake(p.begun)
+			continue
 		default:
-			return min(refuseAt, p.probe())
+			return min(refuseAt, p.slowHandlersFrom())
 		}
 		if tx.prepares--; tx.prepares > 0 {
 			p.inLine[first.ID] = tx
@@ -226,24 +232,19 @@ func (p *Participant) dropFromLine(id protocol.ID) {
 	}
 }
 
-// lineDeadline is when a Prepare is refused. A stall should cost only time, so the wait counts while the store keeps answering.
+// lineDeadline is when a Prepare is refused. A stall should cost only time, so the wait counts while the store works through a queue.
 func (p *Participant) lineDeadline(since protocol.Time) protocol.Time {
 	last := since + longestInLine
-	if p.Now >= p.answeredAt+flow.MaxQueueTime {
+	if p.Now >= p.workedAt+flow.MaxQueueTime {
 		return last
 	}
 	return min(max(since, p.workingSince)+lineWait, last)
 }
 
-// probe asks for a sync if the store is silent, and has no other call that could overtake its slow handlers. It returns when it
-// would. No other sync overtakes anything, since a database's returns at once however long the queue is.
-func (p *Participant) probe() protocol.Time {
-	if p.begun == p.passed || p.parts[applying] > 0 || p.inSync {
+// slowHandlersFrom is when the queued prepares count as slow handlers. A queue would keep answering, or stall with outcomes in it.
+func (p *Participant) slowHandlersFrom() protocol.Time {
+	if p.begun == p.passed || p.parts[applying] > fewOutcomes {
 		return protocol.Never
 	}
-	if at := max(p.answeredAt, p.line[0].since) + probeAfter; p.Now < at {
-		return at
-	}
-	p.probeWanted = p.begun
-	return protocol.Never
+	return max(p.answeredAt, p.line[0].since) + queueSilence
 }

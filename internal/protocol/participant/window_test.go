@@ -14,10 +14,11 @@ const ms = time.Millisecond
 // A pacedStore is a store in virtual time, and a coordinator that commits whatever it prepares. Its Sync is immediate, as a database's is.
 type pacedStore struct {
 	syncCounter
-	prepare, finish   time.Duration // of the store's one processor
-	handler, decision time.Duration // which any number spend at once
-	stall             time.Duration // from the fifth second on
-	stranded          int           // so many parts come at once in the fifth second, and get no outcome
+	prepare, finish           time.Duration // of the store's one processor
+	handler, decision, commit time.Duration // which any number spend at once
+	stall                     time.Duration // from the fifth second on
+	burst                     int           // if set, so many come in the fifth second, and otherwise one in 200 ms
+	stranded                  int           // so many parts come at once in the fifth second, and get no outcome
 
 	p           *Participant
 	now, freeAt protocol.Time
@@ -51,7 +52,7 @@ func (s *pacedStore) Prepare(part protocol.Part, sentAt []byte, _ protocol.Roste
 }
 
 func (s *pacedStore) Finish(part protocol.Part, _ protocol.Outcome) {
-	s.after(s.finish, 0, func() {
+	s.after(s.finish, s.commit, func() {
 		s.committed, s.longestHold = s.committed+1, max(s.longestHold, s.now-s.heldSince[part.ID])
 		s.p.Finished(s.now, part, true)
 	})
@@ -78,6 +79,11 @@ func (s *pacedStore) offer(perMs int) {
 	for n := 3 * flow.RestingPerService; s.now < 10*time.Second || len(s.events) > 0; n = perMs {
 		if s.now += ms; s.now == 5*time.Second {
 			n += s.stranded
+		}
+		if s.burst > 0 && s.now == 5*time.Second {
+			n = s.burst
+		} else if s.burst > 0 && s.now%(200*ms) != 0 {
+			n = 0
 		}
 		for ; n > 0 && s.now < 10*time.Second; n-- {
 			s.offered++
@@ -116,6 +122,7 @@ func TestAStoreThatKeepsUpIsRefusedNothing(t *testing.T) {
 		"it is quick":                        {pacedStore{prepare: 20 * time.Microsecond, finish: 20 * time.Microsecond, decision: 5 * ms}, 14, 100 * ms},
 		"its handlers take two seconds":      {pacedStore{handler: 2 * time.Second}, 4, 150 * ms},
 		"outcomes come from far away":        {pacedStore{decision: 300 * ms}, 4, 500 * ms},
+		"a burst follows a trickle":          {pacedStore{handler: time.Second, commit: 300 * ms, burst: 1000}, 1, 250 * ms},
 		"it stalls for two seconds":          {pacedStore{stall: 2 * time.Second}, 2, 2100 * ms},
 		"slow handlers meet a stall":         {pacedStore{handler: 2 * time.Second, stall: 500 * ms}, 2, 600 * ms},
 		"a whole burst waits for an outcome": {pacedStore{stranded: 3 * flow.RestingPerService}, 1, 100 * ms},
