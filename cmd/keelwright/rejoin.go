@@ -1,11 +1,16 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/server"
 )
 
@@ -18,6 +23,7 @@ func rejoinCommand() *cobra.Command {
 		Use:   "rejoin",
 		Short: "Make a new data directory for an acceptor that lost its disk",
 		Long: `Make a new data directory for an acceptor whose old one is gone. A usable one is refused.
+So is a profile that lists a machine which the other acceptors have replaced.
 
 The directory records that earlier votes were lost, so that their absence is never taken for
 "never voted". Once started, the acceptor takes part in new transactions and copies past
@@ -30,6 +36,9 @@ shows every acceptor serving, and no missing lists.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			p, err := flags.load()
 			if err != nil {
+				return err
+			}
+			if err := checkCurrent(cmd.Context(), p); err != nil {
 				return err
 			}
 			if err := server.Rejoin(vfs.Default, p); err != nil {
@@ -45,4 +54,27 @@ shows every acceptor serving, and no missing lists.`,
 	flags.register(cmd)
 	jsonFlag(cmd, &asJSON)
 	return cmd
+}
+
+// peersWait allows for a handshake over the longest links.
+const peersWait = 2 * time.Second
+
+// checkCurrent refuses a profile from before a replacement in its group, and saves the revocations that it lacks.
+// An empty disk would take the old machine for a member, and count the true ones as lost.
+func checkCurrent(ctx context.Context, p *config.Profile) error {
+	if p.Server == nil {
+		return nil // it is refused for that
+	}
+	ctx, cancel := context.WithTimeout(ctx, peersWait)
+	defer cancel()
+	keyring := config.NewKeyring(p, time.Now)
+	members := config.InGroup(config.Acceptors(nil, admin.AskPeers(ctx, p, keyring)), p.Self().Group())
+	if news := p.Unlisted(members); len(news) > 0 {
+		return fmt.Errorf("this profile is from before acceptor %d was replaced by the machine at %s, so nothing was changed. Copy this acceptor's profile from the cluster's folder, "+
+			"or give that entry of this one the new address and `generation = %d`", news[0].ID, news[0].Address, news[0].Generation)
+	}
+	if err := keyring.SaveRevoked(); err != nil {
+		slog.Warn("cannot save a revocation", "err", err)
+	}
+	return nil
 }

@@ -117,3 +117,16 @@ func TestAThirdOfFiveIsNotReplacedWhileTwoHaveYetToCatchUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptyDiskStartsFromTheCurrentMembership(t *testing.T) {
+	c := newFleet(t, 3)
+	c.copyFile("c/acceptor-1/acceptor.toml", "c/acceptor-1/old.toml")
+	c.kill(0)
+	c.interrupt("replace c --acceptor 0 --with "+c.spare[0], "starting")
+	c.kill(1)
+	if err := os.RemoveAll(filepath.Join(c.dir, "c/acceptor-1/data")); err != nil {
+		t.Fatal(err)
+	}
+	c.fails("rejoin -p c/acceptor-1/old.toml", "from before acceptor 0 was replaced by the machine at "+c.spare[0])
+	c.ok("rejoin -p c/acceptor-1/acceptor.toml")
+}

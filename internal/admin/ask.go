@@ -186,7 +186,7 @@ func (c *Client) request(ctx context.Context, a config.Acceptor, path string, co
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(body))
 	}
-	if from = response.TLS.PeerCertificates[0]; path != trustPath {
+	if from = response.TLS.PeerCertificates[0]; path != trustPath && path != membershipPath {
 		c.catchUp(ctx, a, response.Header.Get(trustVersionHeader))
 	}
 	if err := c.checkNotRevoked(from); err != nil {

@@ -44,15 +44,21 @@ func Serve(ctx context.Context, ln *Listener, keyring *config.Keyring, src Sourc
 
 func adminsOnly(keyring *config.Keyring, open *callers, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		role := pki.RoleAdmin
+		if r.URL.Path == membershipPath {
+			role = pki.RoleAcceptor
+		}
 		// The handshake has verified the certificate, but a connection can outlast a revocation.
-		credential, err := keyring.Require(r.TLS.PeerCertificates[0], pki.RoleAdmin)
+		credential, err := keyring.Require(r.TLS.PeerCertificates[0], role)
 		if err != nil {
 			w.Header().Set("Connection", "close")
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
-		open.note(r.RemoteAddr, credential)
-		keepConnection(r.Context())
+		if role == pki.RoleAdmin {
+			open.note(r.RemoteAddr, credential)
+			keepConnection(r.Context())
+		}
 		trust, _ := keyring.Trust()
 		w.Header().Set(trustVersionHeader, strconv.FormatInt(trust.Version, 10))
 		next.ServeHTTP(w, r)
@@ -76,6 +82,7 @@ func routes(keyring *config.Keyring, src Source) http.Handler {
 	routeForce(mux, src)
 	routeGroups(mux, src)
 	routeTrust(mux, keyring, src)
+	routeMembership(mux, keyring, src)
 	return mux
 }
 

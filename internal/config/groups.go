@@ -144,6 +144,29 @@ func (p *Profile) Layout() protocol.Layout {
 	return protocol.Layout{Groups: []protocol.Group{own}}
 }
 
+// Unlisted picks out the machines that have taken the place of others in the profile. Its own successor is not among them,
+// since only by its own entry does a machine know that it was replaced.
+func (p *Profile) Unlisted(acceptors []Acceptor) []Acceptor {
+	return slices.DeleteFunc(slices.Clone(acceptors), func(a Acceptor) bool {
+		listed, ok := find(p.Acceptors, a.ID)
+		return !ok || a.Generation <= listed.Generation || a.ID == p.Identity.Acceptor
+	})
+}
+
+// takeReplacements lists those machines in an acceptor's profile, and reports whether there were any.
+func (p *Profile) takeReplacements(acceptors []Acceptor) bool {
+	news, all := p.Unlisted(acceptors), slices.Clone(p.Acceptors)
+	for _, a := range news {
+		// A machine may have the address of one whose group has retired.
+		all = append(slices.DeleteFunc(all, func(old Acceptor) bool {
+			return old.ID == a.ID || old.Address == a.Address && old.Group() != p.Self().Group()
+		}), a)
+	}
+	slices.SortFunc(all, func(a, b Acceptor) int { return cmp.Compare(a.ID, b.ID) })
+	p.Acceptors = all
+	return len(news) > 0
+}
+
 func find(acceptors []Acceptor, id uint16) (Acceptor, bool) {
 	if i := slices.IndexFunc(acceptors, func(a Acceptor) bool { return a.ID == id }); i >= 0 {
 		return acceptors[i], true

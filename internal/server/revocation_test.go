@@ -7,8 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/knownbug"
@@ -80,5 +83,30 @@ func TestARevokedAcceptorsKeyCannotReachTheGroupThroughANewDisk(t *testing.T) {
 				t.Errorf("the revoked key had %d sessions, and acceptor 0, whose disk has the revocation, has stopped for good: %v", thief.sessions.Load(), err)
 			}
 		})
+	}
+}
+
+// Acceptor 1 is a new machine with a profile from before the revocation. The disk of acceptor 0 has failed, so that the thief's
+// session is sure to be the first.
+func TestANewDiskAsksForRevocationsBeforeItsFirstSession(t *testing.T) {
+	t.Parallel()
+	g, old := found(t), filepath.Join(t.TempDir(), "acceptor.toml")
+	check(g.members[1].profile.Save(old))
+	g.start(0)
+	g.start(1)
+	g.await("a majority", func() bool { return g.status(0).Serving && g.status(1).Serving })
+	_, _, err := credentials.Operator{Authority: g.Authority(), Timeout: patience}.Revoke(g.Context(), credentials.Revocation{Names: []string{"acceptor/acceptor-2"}})
+	check(err)
+	g.members[1].stop()
+	g.members[0].fault.Store(new(errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO })))
+	g.awaitLog(0, "the disk has failed")
+
+	thief := g.intrude(g.members[2].profile, 1)
+	g.members[1].profile = must(config.Load(old))
+	check(errors.Join(os.RemoveAll(g.path(1)), server.Rejoin(nil, g.members[1].profile)))
+	g.start(1)
+	g.await("the thief's handshake", func() bool { return thief.sessions.Load() > 0 || g.status(1).Rejected.Revoked > 0 })
+	if thief.sessions.Load() > 0 {
+		t.Error("the revoked key got a session")
 	}
 }
