@@ -190,6 +190,7 @@ func check(events []event, s settings) verdict {
 				key := tx.key(e.Node)
 				c.grants[key] = append(c.grants[key], e)
 			}
+		case e.Kind == unvetoed: // which changed nothing
 		case e.Tx != "" && s.isShard(e.Node) && e.Kind != applied: // the mover's, of which only the shards' side is seen
 			if moves[e.Tx] == nil {
 				moves[e.Tx] = &transaction{event: event{Tx: e.Tx, At: e.At, Ops: map[string]string{}}}
@@ -325,7 +326,8 @@ func (c *checker) checkPart(tx *transaction, service string) {
 	forgot, kept := c.forgot(tx, service), false
 	foundAt := forever // a Recover can find the part held, and return, before its Prepare does
 	// While the store holds the part, a no says only that a repeated Prepare failed, unless a veto comes before or after it.
-	held, hasVetoed, doubtfulNo := false, false, false
+	// The same goes for a no whose veto has just failed.
+	held, hasVetoed, doubtfulNo, vetoFailed := false, false, false, false
 	for _, e := range tx.events {
 		if e.Node != service {
 			continue
@@ -337,14 +339,16 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			unlock(e.At)
 			lock = e
 			c.counts["parts "+string(e.Kind)]++
+		case unvetoed:
+			vetoFailed = !hasVetoed
 		case asked:
-			if foundAt = forever; c.stores[service] != "plain" && parseOrder(e.Text).then == commitItself {
+			if foundAt, vetoFailed = forever, false; c.stores[service] != "plain" && parseOrder(e.Text).then == commitItself {
 				c.counts["handlers that tried to commit"]++
 			}
 		case found:
 			foundAt = min(foundAt, e.At)
 		case vetoed:
-			if doubtfulNo && saidNo == 0 {
+			if vetoFailed = false; doubtfulNo && saidNo == 0 {
 				saidNo, doubtfulNo = e.At, false
 			}
 		case hung:
@@ -360,9 +364,9 @@ func (c *checker) checkPart(tx *transaction, service string) {
 			if e.Result == prepared && saidNo != 0 && !c.lostBetween(service, saidNo, e.At) {
 				c.fail(finalNo, tx.Tx, "%s voted prepared after it had voted no", service)
 			}
-			if doubtfulNo = held && e.Result != prepared; e.Result == prepared {
+			if doubtfulNo = (held || vetoFailed) && e.Result != prepared; e.Result == prepared {
 				saidNo = 0
-			} else if !held && (saidNo == 0 || c.lostBetween(service, saidNo, e.At)) {
+			} else if !doubtfulNo && (saidNo == 0 || c.lostBetween(service, saidNo, e.At)) {
 				saidNo = e.At
 			}
 			if e.Result == prepared && lock.Kind == locked && e.At < c.nextBoot(service, lock.At) && !c.syncedBetween(service, min(lock.At, foundAt), e.At) {

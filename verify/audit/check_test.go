@@ -30,7 +30,7 @@ func parse(t *testing.T, text string) []event {
 			continue
 		}
 		e := event{At: seconds(f[0]), Since: seconds(f[0]), Node: f[1], Kind: kind(f[2])}
-		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, found, vetoed, restored, voted, learned, released, lostPart, applied, stillHeld, forced, awaited}, e.Kind) {
+		if slices.Contains([]kind{begun, told, lookedUp, asked, locked, hung, found, vetoed, unvetoed, restored, voted, learned, released, lostPart, applied, stillHeld, forced, awaited}, e.Kind) {
 			e.Tx, e.Work, e.Text = "t1", "w", "k agree w"
 			e.Ops = map[string]string{"s": e.Text}
 		}
@@ -174,6 +174,10 @@ func TestChecker(t *testing.T) {
 		{name: "or vetoes it after the no", record: commit + "10.32 s found; 10.33 s voted aborted; 10.34 s vetoed", want: finalNo},
 		{name: "or had vetoed it before", record: commit + "10.31 s vetoed; 10.32 s found; 10.34 s voted aborted", want: finalNo},
 		{name: "or found only afterwards", record: commit + "10.15 s voted aborted; 10.32 s found", want: finalNo},
+		{name: "a no whose veto failed", record: commit + "10.12 s unvetoed; 10.15 s voted aborted"},
+		{name: "and then succeeded", record: commit + "10.12 s unvetoed; 10.15 s voted aborted; 10.16 s vetoed", want: finalNo},
+		{name: "or had before", record: commit + "10.11 s vetoed; 10.12 s unvetoed; 10.15 s voted aborted", want: finalNo},
+		{name: "or was an earlier Prepare's", record: commit + "10.05 s unvetoed; 10.15 s voted aborted", want: finalNo},
 		{name: "a no for a commit that has been forgotten", record: commit + "50 s voted aborted"},
 		{name: "a lost part", record: commit + "11 s lost-part", want: nothingLost},
 		{name: "nothing commits", record: strings.Repeat("11 c told refused tx= ;", 50), want: commitsAgain},

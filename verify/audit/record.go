@@ -72,6 +72,7 @@ const (
 	hung     kind = "hung"      // Prepare took a lock, and will not return for a long time
 	found    kind = "found"     // Recover returned, and had found Tx held
 	vetoed   kind = "vetoed"    // Recover returned, and had vetoed Tx
+	unvetoed kind = "unvetoed"  // a Recover failed, so there may be no veto
 	restored kind = "restored"  // the store held Tx when it was opened
 	synced   kind = "synced"    // Sync returned
 	voted    kind = "voted"     // a vote of Result is about to be sent

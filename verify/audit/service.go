@@ -149,7 +149,12 @@ func evict(s keelwright.Store, part keelwright.Part) bool {
 	return ok && e.Evict(part)
 }
 
-func (w *watched) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
+func (w *watched) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (_ keelwright.Record, err error) {
+	defer func() {
+		if err != nil {
+			w.record.add(event{Kind: unvetoed, Tx: part.Tx.String()})
+		}
+	}()
 	if rand.N(500) == 0 {
 		return keelwright.Record{}, keelwright.ErrConflict // as if a Prepare were running
 	}
