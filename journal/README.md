@@ -210,6 +210,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 - [audit-findings](audit-findings.md): What the audit has found, and its runs.
 - [testers](testers.md): What independent testers found on real processes.
+- [loose-and-unsteady-checks](loose-and-unsteady-checks.md): What became of each loosened check and unsteady test, and how known bugs are counted.
 - [test-runs](test-runs.md): Seeds that failed, runs on starved machines, and checks that changed.
 - [newcomer-trial](newcomer-trial.md): What confused a first reader with only a clone, and what was fixed.
 - [review-of-changed-checks](review-of-changed-checks.md): Each change to a check, reviewed by somebody who did not write it.

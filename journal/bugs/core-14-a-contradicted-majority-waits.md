@@ -19,7 +19,7 @@ So any answer breaks P2 in one of them, and a right answer comes first. `verify/
 
 A commit that only one of them has, or that comes from a higher ballot, waits too: `testdata/helping_a_commit_that_lost.txt` is a history in which it had been aborted.
 
-**Test.** `TestABareMajorityDecidesThoughARestoredStoreHasSplitBallot0` (`internal/protocol`) is expected to fail.
+**Test.** `TestABareMajorityDecidesThoughARestoredStoreHasSplitBallot0` (`internal/protocol`) is expected to fail. So is `TestALieKeepsNoLockOnceTheLiarIsGone`, since the wait outlasts a liar's revocation.
 
 **What the simulator counts as this bug.** Only a majority to which a service has shown the opposite of what may be its highest value, after a bad disk, a restore or a lie (`verify/sim/disputes.go`).
 That is narrower than the bug: at an earlier commit, seed 2021003811 failed P4 with a commit and an abort in ballot 0, though neither member had heard the veto itself. The rule was left as it is.

@@ -2,8 +2,8 @@
 
 **Fixed.** Found by the audit's own runs.
 
-**How it showed, and the cause.** A prepare of an aborted `Submit` reached a service 3 ms into its repeat, which a pause then rightly held.
+**How it showed, and the cause.** A prepare of an aborted `Submit` reached a service 3 ms into its repeat, which a pause then held.
 
-**Fix.** A prepare that comes within 300 ms of such an abort does not show that the repeat was sent.
+**Fix.** For a while the rule passed over a prepare within 300 ms of such an abort. The same seed then failed in another way, and the wait is now counted as a bug, [check-4202](check-4202-a-repeated-submit-waits-out-a-pause.md).
 
 **Test.** `pause-operator`, with the seed that had failed, 795635192.

@@ -4,6 +4,6 @@
 
 **How it showed, and the cause.** The audit excused every refusal as *busy* there.
 
-**Fix.** A tenth of the tries must commit. Earlier runs had 17 to 40%. An even group's loss is still dated from the epoch, which waits for open-24.
+**Fix.** A tenth of the tries must commit. Earlier runs had 17 to 40%. A lost disk is dated against the transaction in every group, and the waits that this shows are counted as [open-24](open-24-a-noticed-old-disk-loses-its-vote.md).
 
-**Test.** `TestATenthOfTheTriesForOneRowMustCommit` (`verify/audit`).
+**Test.** `TestATenthOfTheTriesForOneRowMustCommit` and `TestOnlyAWaitInASeriesFromBeforeALossIsPutDownToIt` (`verify/audit`).

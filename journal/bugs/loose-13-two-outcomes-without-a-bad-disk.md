@@ -4,6 +4,7 @@
 
 **How it showed, and the cause.** Any transaction of a hostile service was excused.
 
-**Fix.** It is excused only once some disk of the run has been harmed. Links with over 20% loss or 200 ms of jitter still count as cut.
+**Fix.** It is counted as [core-2](core-2-a-lying-service-changed-a-told-outcome.md), only in an odd group, and only once some disk of the run has been harmed.
+A link that loses nothing counts up to the guarantees' round trip of 600 ms. One that loses packets still counts as cut above 20% of loss or 200 ms of jitter, since the guarantees give no bound for that.
 
 **Test.** `TestSeeds`, and 600 fresh seeds from 7400000.

@@ -4,6 +4,7 @@
 
 **How it showed, and the cause.** The audit allowed 3.25 s.
 
-**Fix.** It allows 3 s. The lab still allows P4's 5 s, and the audit a second more than "about" for a dead `pause` and a stalled connection, and 4 s for the return to UDP.
+**Fix.** It allows 3 s, and so does the lab, with or without a majority. A whole transaction must commit within 5.5 s of a dead `pause`, and 2.5 s of a stalled connection, where we measured 5.05 and 2.11 s.
+Two thirds of the sessions must be back on UDP in 1.5 s. The last still get 4 s, since they knock once a second, and the audit loses one knock in ten.
 
-**Test.** The audit's own cases, at 2.999 and 3.001 s.
+**Test.** The audit's own cases, at 2.999 and 3.001 s, and `TestSteps` (`verify/lab/check`).

@@ -4,6 +4,6 @@
 
 **How it showed, and the cause.** The audit and the simulator excuse a lock that waits because a store has contradicted its vote.
 
-**Fix.** The audit reports each as a known bug, and core-14 has its marked test again. The simulator keeps its excuse, since a run ends at its first violation.
+**Fix.** The audit reports each as a known bug, and core-14 has its marked test again. The simulator counts them too, and goes on.
 
-**Test.** The marked test of core-14.
+**Test.** The marked tests of core-14, and `TestAKnownBugIsCountedAndEndsTheRunOnceItsMarkIsGone` (`verify/sim`) for the counting.
