@@ -26,6 +26,7 @@ func participantConfig(store Store, trace Trace) sdk.ParticipantConfig {
 	}
 	cfg.Shards, _ = store.(shard.Store)
 	cfg.Fitness, _ = store.(sdk.Fitness)
+	cfg.Recorded, _ = store.(sdk.Recorded)
 	if trace.Vote != nil {
 		cfg.OnVote = func(part protocol.Part, prepared bool) { trace.Vote(publicPart(part), prepared) }
 	}

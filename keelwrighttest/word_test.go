@@ -1,6 +1,7 @@
 package keelwrighttest_test
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -176,5 +177,32 @@ func TestABackupThatLacksAnUpdateIsRefusedAfterACrash(t *testing.T) {
 	service.Close()
 	if _, err := start(t, profile, backup); !needsGeneration(err, "1") {
 		t.Errorf("Serve returned %v", err)
+	}
+}
+
+// unread keeps its service from reading the store's identity, as a slow start does.
+type unread struct{ *embedded.DB }
+
+func (unread) Identity(ctx context.Context, _ uint64) (uint64, error) {
+	return 0, errors.New("not yet")
+}
+
+func TestAnUpdateJustAfterStartIsNotConfirmedOffTheRecord(t *testing.T) {
+	t.Parallel()
+	cluster, db := keelwrighttest.New(t), openVesselIn(t, t.TempDir())
+	service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("vessel"), unread{db})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer service.Close()
+	defer db.Close() // which stops it at once
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err = db.Update(ctx, "vessel", func(tx *embedded.Tx) error {
+		defer cancel()
+		return tx.Add("slots", 1)
+	})
+	if !errors.Is(err, keelwright.ErrUnknown) {
+		t.Errorf("no acceptor has heard of the store, and Update = %v", err)
 	}
 }

@@ -12,6 +12,11 @@ import (
 // slowRecord is how long a write waits before the log says why.
 const slowRecord = 5 * time.Second
 
+// A Recorded store is given a recorder before its participant's start returns.
+type Recorded interface {
+	ServedBy(services []string, by *Recorder)
+}
+
 // A Recorder puts a store's writes outside any transaction on the acceptors' record; see participant/outside.go.
 type Recorder struct {
 	p       *Participant
@@ -26,6 +31,9 @@ type outsideWrite struct {
 // Record returns nil once no store can be served that lacks what this one has written so far. If the participant
 // has stopped, there is no record to keep. If it stops meanwhile, Record returns why.
 func (r *Recorder) Record(ctx context.Context) error {
+	if ctx.Value(failoversKey{}) != nil { // in the store's first Identity, for which every mark waits
+		return nil
+	}
 	p, recorded := r.p, make(chan struct{})
 	var taken atomic.Bool
 	p.runner.Do(func(time.Duration) {

@@ -11,8 +11,7 @@ import (
 // Verdicts tells a store whether it has gone back in time, which it cannot know by itself. The methods must not block.
 // What they write must be durable by the end of the next Sync.
 type Verdicts interface {
-	// Served comes first.
-	Served(services []string, by *Recorder)
+	Recorded // since a wrapper may hide the store's own method
 	// LacksNothing comes when the store may begin work for some of its services.
 	LacksNothing(services []string)
 	// LossAccepted comes before that, if an operator has accepted whatever it has lost; see [identity.Tenure.Rank].

@@ -37,9 +37,12 @@ func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 	return binary.BigEndian.Uint64(value), nil
 }
 
-func (v verdicts) Served(services []string, by *sdk.Recorder) {
+func (v verdicts) ServedBy(services []string, by *sdk.Recorder) { v.db.ServedBy(services, by) }
+
+// ServedBy is for [keelwright.Start].
+func (db *DB) ServedBy(services []string, by *sdk.Recorder) {
 	for _, name := range services {
-		v.db.recorders.Store(protocol.WholeService(name), by)
+		db.recorders.Store(protocol.WholeService(name), by)
 	}
 }
 
