@@ -123,3 +123,16 @@ func TestALostGroupsMemberLeavesNoKeyWaitingInSilence(t *testing.T) {
 		}
 	}
 }
+
+// A copy of the store may be beside the other group.
+func TestNoWriteIsOnRecordUntilEveryGroupHasCheckedTheStore(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(2)
+	p := c.serveVolume(data, 0).Machine.(*participant.Participant)
+	write := p.WroteOutside()
+	c.runAmong(3*time.Second, c.acceptors[:3])
+	early := p.OnRecord()
+	if c.heal(); early == write || p.OnRecord() != write {
+		t.Errorf("with a group away, %d writes are on record, and then %d", early, p.OnRecord())
+	}
+}

@@ -4,6 +4,8 @@ package sdk
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -17,8 +19,10 @@ import (
 // Vetoes reports whether a store has vetoed a part that it has never held. With add, it first does so.
 type Vetoes func(ctx context.Context, tx [protocol.IDBytes]byte, service string, add bool) (bool, error)
 
-// abortedService is no valid name, so no acceptor asks about it.
-const abortedService = "~aborted"
+// abortsOf returns the name under which a service's notes are kept. It is not valid, so no acceptor asks about it.
+func abortsOf(service string) string {
+	return fmt.Sprintf("~%08x", crc32.ChecksumIEEE([]byte(service)))
+}
 
 // maxAbortNotes bounds those that are being written. To leave one out can only cost that wait.
 const maxAbortNotes = 128
@@ -38,7 +42,7 @@ func OfferVetoes(ctx context.Context, v Vetoes) {
 }
 
 // noteAbort is called in a turn. No lock waits for the note, which may itself be queued behind maintenance that waits for the lock.
-func (p *Participant) noteAbort(id protocol.ID) {
+func (p *Participant) noteAbort(part protocol.Part) {
 	vetoes := p.aborts.vetoes.Load()
 	if vetoes == nil || p.aborts.writing.Load() >= maxAbortNotes {
 		return
@@ -48,7 +52,7 @@ func (p *Participant) noteAbort(id protocol.ID) {
 		defer p.aborts.writing.Add(-1)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), steps.Lease)
 		defer cancel()
-		_, _ = (*vetoes)(ctx, id.Bytes(), abortedService, true)
+		_, _ = (*vetoes)(ctx, part.ID.Bytes(), abortsOf(part.Service), true)
 	})
 }
 
@@ -56,7 +60,7 @@ func (p *Participant) noteAbort(id protocol.ID) {
 func (p *Participant) hasOrDiscarded(ctx context.Context, part protocol.Part) (bool, error) {
 	has, err := p.hasPart(ctx, part)
 	if vetoes := p.aborts.vetoes.Load(); !has && err == nil && vetoes != nil {
-		return (*vetoes)(ctx, part.ID.Bytes(), abortedService, false)
+		return (*vetoes)(ctx, part.ID.Bytes(), abortsOf(part.Service), false)
 	}
 	return has, err
 }

@@ -16,4 +16,4 @@ Those stores also record each ticket before its handler runs, outside the work, 
 
 **Tests.** `TestATicketIsGoodForNoOtherBody`, `TestAUsedTicketRunsNoHandlerAgain`, and the marked `TestAUsedTicketRunsNoHandlerAgainWhateverTheStore` (`verify/e2e/middleware`). Each SQL store has the case "a ticket is used once". The other two have `TestATicketCannotBeUsedAgainAtAnotherReplica` and `TestATicketIsUsedOnceThroughACrashAndThenExpires`.
 
-**Cost.** Each joined call takes one more round trip, and a row for a minute beyond the cluster's retention. In MariaDB and MySQL it also takes a flush, on up to eight more connections. Reservations take up to four more connections. Joined calls fail while maintenance locks that table. Each end hashes the body, and the service holds it in memory, as the caller already did. That was not timed. A proxy may no longer rewrite the body. Whoever has the headers can test a guess at the body.
+**Cost.** Each joined call takes one more round trip, and a row for a minute beyond the cluster's retention. In MariaDB and MySQL it also takes a flush, on up to eight more connections. Reservations take up to four more connections. The embedded store sweeps the records only with its keys, four times in their retention. Joined calls fail while maintenance locks that table. Each end hashes the body, and the service holds it in memory, as the caller already did. That was not timed. A proxy may no longer rewrite the body. Whoever has the headers can test a guess at the body.

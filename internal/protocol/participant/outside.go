@@ -30,7 +30,7 @@ func (p *Participant) WroteOutside() uint64 {
 // OnRecord returns how many of those writes no store can lack unnoticed.
 func (p *Participant) OnRecord() uint64 {
 	s := p.sharing
-	for o := &s.outside; o.recorded < o.posted && p.SpeaksForItsServices() && p.anyMajority(p.hasRecorded); {
+	for o := &s.outside; o.recorded < o.posted && p.MayBegin() && p.anyMajority(p.hasRecorded); {
 		o.recorded = o.posted
 		s.notePosted()
 	}
