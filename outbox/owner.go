@@ -16,7 +16,8 @@ import (
 // Services that share a database may have different brokers. So each marks its events, and has a lease of its own.
 // An owner is known only from a store's pool. That of any other pool is the zero value, whose relay publishes every event.
 type owner struct {
-	tag     string // ends the id of each of its events
+	tag     string   // ends the id of each of its events
+	tags    []string // of all its services, since a credential may gain a name that comes first
 	leaseID int32
 }
 
@@ -29,12 +30,18 @@ func ownerOf(conn any) owner {
 	if !ok || len(pool.Services()) == 0 {
 		return owner{}
 	}
-	sum := sha256.Sum256([]byte(shard.Service(slices.Min(pool.Services()))))
-	return owner{base32.StdEncoding.EncodeToString(sum[:])[:tagLength], int32(binary.BigEndian.Uint32(sum[:])>>2 + 1)}
+	var o owner
+	for i, name := range slices.Sorted(slices.Values(pool.Services())) {
+		sum := sha256.Sum256([]byte(shard.Service(name)))
+		if o.tags = append(o.tags, base32.StdEncoding.EncodeToString(sum[:])[:tagLength]); i == 0 {
+			o.tag, o.leaseID = o.tags[0], int32(binary.BigEndian.Uint32(sum[:])>>2+1)
+		}
+	}
+	return o
 }
 
 func (o owner) mayPublish(e *row) bool {
-	return o.tag == "" || len(e.ID) != randomLength+tagLength || e.ID[randomLength:] == o.tag
+	return o.tag == "" || len(e.ID) != randomLength+tagLength || slices.Contains(o.tags, e.ID[randomLength:])
 }
 
 // findLease returns the id of the owner's lease, and makes that if need be. A user who may not still has the first lease, which will do for one service.
@@ -62,7 +69,8 @@ func (r *relay) onlyOwn(ctx context.Context, choose func(*row) bool) func(*row) 
 		if len(theirs) == 0 && e.ID != r.passed {
 			r.passed, r.passedSince = e.ID, time.Now()
 		} else if len(theirs) == 0 && time.Since(r.passedSince) > callLimit {
-			r.warn(ctx, "the outbox has an event of another service, which only that service's relay will publish", "id", e.ID, "topic", e.Topic)
+			r.warn(ctx, "the outbox has an event of another service, which only that service's relay will publish", "id", e.ID, "topic", e.Topic,
+				"if that service has gone", fmt.Sprintf("UPDATE keelwright_outbox SET id = LEFT(id, %d) WHERE id LIKE '%%%s'", randomLength, e.ID[randomLength:]))
 		}
 		theirs[e.line] = true
 		return false

@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,14 +28,17 @@ func TestTwoServicesInOneDatabaseEachPublishTheirOwnEvents(t *testing.T) {
 				openDB = postgres.OpenDB
 			}
 			boxes := map[string]*outbox.Outbox{}
-			for _, service := range []string{"customs", "billing"} {
-				profile, err := os.ReadFile(cluster.ServiceProfile(service))
+			for _, service := range []string{"customs", "billing", "audit customs"} {
+				profile, err := os.ReadFile(cluster.ServiceProfile(strings.Fields(service)...))
 				check(t, err)
 				pool, _, err := openDB(ctx, server.DSN("harbor"), keelwright.WithProfile(profile))
 				check(t, err)
 				t.Cleanup(func() { check(t, pool.Close()) })
 				boxes[service], err = outbox.Open(ctx, pool)
 				check(t, err)
+				if service == "audit customs" { // which is customs, after it has gained a name
+					break
+				}
 				for _, key := range []string{service, "shared"} {
 					check(t, boxes[service].Add(ctx, pool, outbox.Event{Topic: "booked", Key: key, Payload: []byte(service)}))
 				}
@@ -45,7 +49,7 @@ func TestTwoServicesInOneDatabaseEachPublishTheirOwnEvents(t *testing.T) {
 			if time.Sleep(300 * time.Millisecond); len(billing.payloads("customs"))+len(billing.payloads("shared")) > 0 {
 				t.Fatal("billing has published an event of customs, or one that must follow that")
 			}
-			defer relay(boxes["customs"], customs.publish)()
+			defer relay(boxes["audit customs"], customs.publish)()
 			customs.await(t, "customs", 1, 30*time.Second)
 			billing.await(t, "shared", 1, 30*time.Second)
 			if got := slices.Compact(slices.Concat(customs.payloads("shared"), billing.payloads("shared"))); !slices.Equal(got, []string{"customs", "billing"}) {
