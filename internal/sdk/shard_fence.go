@@ -30,9 +30,9 @@ type sharding struct {
 	told    chan struct{} // closed once they have
 	uses    sync.Map      // from *openWork to *slotUse
 
-	risen    chan struct{} // wakes keepSlots when the tenure changes
-	kept     atomic.Bool   // once that has made its first round
-	hadSlots atomic.Bool   // see AwaitGuard
+	risen   chan struct{} // wakes keepSlots when the tenure changes
+	kept    atomic.Bool   // once that has made its first round
+	guarded atomic.Bool   // see AwaitGuard
 
 	inDoubt atomic.Bool // some slot was, in its last
 

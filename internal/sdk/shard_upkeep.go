@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/shard"
@@ -65,13 +66,13 @@ var ParticipantOf func(service any) *Participant
 // newShardWait is how long a statement waits for a new shard's guard.
 const newShardWait = 10 * time.Second
 
-var errUnguarded = errors.New("the statement was not sent, since this new shard cannot refuse the other shards' rows until the acceptors have admitted it")
+var errUnguarded = errors.New("the statement was not sent, since this new shard cannot refuse the other shards' rows until the acceptors have admitted it, and its tables are guarded")
 
-// AwaitGuard comes before a statement outside any transaction. At a shard that has never had a slot, it waits for the first round of keepSlots.
-// That cannot come sooner: a store that was given a shard's name by mistake, and is refused, must not be left with guards that stop all its writers.
+// AwaitGuard comes before a statement outside any transaction. At a shard that has never had a slot, it waits until the tables are guarded.
+// That cannot come before the admission: a store that was given a shard's name by mistake, and is refused, must not be left with guards that stop all its writers.
 func (p *Participant) AwaitGuard(ctx context.Context) error {
 	s := p.sharding
-	if s.isKept() || s.initial.Shard == 0 || s.hadSlots.Load() {
+	if s == nil || s.initial.Shard == 0 || s.guarded.Load() {
 		return nil
 	}
 	records, err := s.store.ReadSlots(ctx)
@@ -80,11 +81,22 @@ func (p *Participant) AwaitGuard(ctx context.Context) error {
 	}
 	for _, record := range records {
 		if r, _ := shard.DecodeRecord(record); r.Generation > 0 { // no slot moves to a shard that is not guarded
-			s.hadSlots.Store(true)
+			s.guarded.Store(true)
 			return nil
 		}
 	}
-	for giveUp := time.After(newShardWait); !s.isKept(); {
+	for giveUp := time.After(newShardWait); ; {
+		if s.isKept() {
+			switch err := s.guardRows(p, guardWait); {
+			case err == nil:
+				s.guarded.Store(true)
+				return nil
+			case errors.As(err, new(shard.NothingToGuard)): // the statement may be the one that makes the tables
+				return nil
+			case err != errGuarding:
+				return fmt.Errorf("%w: %v", errUnguarded, err) // not wrapped, or a handler that returned it would decline
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return errors.Join(errUnguarded, ctx.Err())
@@ -95,7 +107,6 @@ func (p *Participant) AwaitGuard(ctx context.Context) error {
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
-	return nil
 }
 
 func (k *slotKeeper) round(ctx context.Context) error {

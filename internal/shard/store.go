@@ -21,6 +21,12 @@ type Store interface {
 	ShutOutReplicas(ctx context.Context) error
 }
 
+// NothingToGuard wraps the decline of a GuardRows that has found no table, as before a migration has run.
+type NothingToGuard struct{ Decline error }
+
+func (e NothingToGuard) Error() string { return e.Decline.Error() }
+func (e NothingToGuard) Unwrap() error { return e.Decline }
+
 // A SharedStore is a [Store] whose ShutOutReplicas would also stop its other services.
 type SharedStore interface {
 	// SpareNeighbour lets this process hold a service's parts all the same. The store is a shard of another.

@@ -10,6 +10,7 @@ import (
 const (
 	recordChanged    = 1020
 	unknownDatabase  = 1049
+	unknownColumn    = 1054
 	duplicateKey     = 1062
 	tableDenied      = 1142
 	columnDenied     = 1143

@@ -57,28 +57,35 @@ func (t shardedTable) guard(event string) (prefix, statement string) {
 // GuardRows is for [keelwright.Serve].
 func (s *Store) GuardRows(ctx context.Context) error {
 	if len(s.sharded) == 0 {
-		return errNoTables
+		return shard.NothingToGuard{Decline: errNoTables}
 	}
 	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
+	var missing error
 	for _, table := range s.sharded {
 		if err := s.guardTable(ctx, table); isConflict(err) {
 			return sqlwork.ErrTableKept
 		} else if isLasting(err) {
-			return keelwright.Decline("it cannot add triggers to %s: %v", table.name, err)
+			declined := keelwright.Decline("it cannot add triggers to %s: %v", table.name, err)
+			if n := number(err); n != unknownTable && n != unknownColumn {
+				return declined
+			}
+			missing = shard.NothingToGuard{Decline: declined}
 		} else if err != nil {
 			return err
 		}
 	}
-	s.ownsGuards.Store(true)
-	return nil
+	if missing == nil {
+		s.ownsGuards.Store(true)
+	}
+	return missing
 }
 
 // isLasting reports whether an error says that a table, a column or a privilege is missing.
 func isLasting(err error) bool {
-	const noColumn, columnDenied, noTable, needsSuper = 1054, 1143, 1146, 1419
+	const needsSuper = 1419
 	n := number(err)
-	return n == tableDenied || n == noColumn || n == columnDenied || n == noTable || n == needsSuper
+	return n == tableDenied || n == unknownColumn || n == columnDenied || n == unknownTable || n == needsSuper
 }
 
 // guardTable also replaces other users' triggers, the first time, since a trigger fails once its user has been dropped.

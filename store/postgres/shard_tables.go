@@ -74,7 +74,7 @@ func (s *Store) GuardRows(ctx context.Context) error {
 	if err := s.durably(ctx, &look); err != nil {
 		return err
 	} else if declared == 0 {
-		return errNoTables
+		return shard.NothingToGuard{Decline: errNoTables}
 	}
 	for _, table := range unguarded { // one at a time, since a writer may take them in another order
 		// A guard that cannot call this would fail every write.

@@ -42,3 +42,21 @@ func TestANewShardTakesNoWriteBeforeItsTablesAreGuarded(t *testing.T) {
 		})
 	}
 }
+
+// The shard is ready, although it had nothing to guard as it started. Its program then declares a table, and writes to it at once.
+func TestANewShardTakesNoWriteAfterItsFirstGuardHasFailed(t *testing.T) {
+	for why, body := range map[string]string{"belongs to another shard": "$1.slot", "cannot guard": "no_such_function()"} {
+		t.Run(why, func(t *testing.T) {
+			b := newBank(t, onServer(localdb.Postgres)).split(1)
+			branch, ctx := b.newBranch(t).(sqlBranch), keelwright.Outside(b.ctx())
+			must(branch.db.Exec(`DROP FUNCTION keelwright_slot`))
+			store := branch.open().(*postgres.Store)
+			db := store.DB(b.start(1, store))
+			defer db.Close()
+			b.cluster.Await(service + ".shard-1")
+			must(db.ExecContext(ctx, `CREATE FUNCTION keelwright_slot(deposits) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN `+body+`; END'`))
+			_, err := db.ExecContext(ctx, branch.insert(customerIn(false)+"/stray"))
+			b.wantError(err, why)
+		})
+	}
+}
