@@ -59,7 +59,7 @@ func (tx *guardedTx) close() {
 	}
 }
 
-func whileOpen[T any](ctx context.Context, tx *guardedTx, query string, mayRepeat bool, call func(query string) (T, error)) (result T, _ error) {
+func whileOpen[T any](tx *guardedTx, query string, mayRepeat bool, call func(query string) (T, error)) (result T, _ error) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	if tx.over {
@@ -70,8 +70,6 @@ func whileOpen[T any](ctx context.Context, tx *guardedTx, query string, mayRepea
 		tx.refused.Store(&err)
 		return result, err
 	}
-	write := tx.survey.judge(query).write
-	tx.beforeWrite(ctx, query, write)
 	err = tx.send(query, found, mayRepeat, func(query string) (err error) {
 		result, err = call(query)
 		return err
@@ -79,23 +77,26 @@ func whileOpen[T any](ctx context.Context, tx *guardedTx, query string, mayRepea
 	if errors.Is(err, errMayBeCut) {
 		tx.refused.Store(&err)
 	}
-	if found&writes != 0 && (found&runsCode != 0 || !tx.showsChange(write, result)) {
+	if found&writes != 0 && (found&runsCode != 0 || !tx.showsChange(tx.survey.judge(query).write, result)) {
 		tx.allTraits |= locksRows
 	}
 	return result, err
 }
 
 func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
-	return whileOpen(ctx, tx, query, tx.isStep, func(query string) (sql.Result, error) { return tx.conn.ExecContext(ctx, query, args...) })
+	return whileOpen(tx, query, tx.isStep, func(limited string) (sql.Result, error) {
+		tx.beforeWrite(ctx, query, args)
+		return tx.conn.ExecContext(ctx, limited, args...)
+	})
 }
 
 // QueryContext repeats nothing, since a query's error may come after some of its rows.
 func (tx *guardedTx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	return whileOpen(ctx, tx, query, false, func(query string) (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
+	return whileOpen(tx, query, false, func(query string) (*sql.Rows, error) { return tx.conn.QueryContext(ctx, query, args...) })
 }
 
 func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, error) {
-	return whileOpen(ctx, tx, query, false, func(query string) (*sql.Stmt, error) {
+	return whileOpen(tx, query, false, func(query string) (*sql.Stmt, error) {
 		statement, err := tx.conn.PrepareContext(ctx, query)
 		if err == nil {
 			tx.prepared = append(tx.prepared, statement)
@@ -105,7 +106,7 @@ func (tx *guardedTx) PrepareContext(ctx context.Context, query string) (*sql.Stm
 }
 
 func (tx *guardedTx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
-	row, err := whileOpen(ctx, tx, query, false, func(query string) (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
+	row, err := whileOpen(tx, query, false, func(query string) (*sql.Row, error) { return tx.conn.QueryRowContext(ctx, query, args...), nil })
 	if err != nil {
 		// Only package sql can make a row that holds an error, and it does so for a context that has ended.
 		ctx, cancel := context.WithCancel(ctx)

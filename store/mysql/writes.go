@@ -49,12 +49,15 @@ func countLookups(total *int64) step {
 }
 
 // beforeWrite takes that first count. If it fails, the upsert counts as any other write.
-func (t *transaction) beforeWrite(ctx context.Context, query string, form writeForm) {
-	if form != loneUpsert || !t.store.countsFound || t.lookups.isCounting {
+func (t *transaction) beforeWrite(ctx context.Context, query string, args []any) {
+	if !t.store.countsFound || t.lookups.isCounting {
 		return
 	}
-	// MySQL also counts the lookups in its catalog as it first opens a table, so it does that now.
-	if statement, err := t.conn.PrepareContext(ctx, query); err == nil && statement.Close() == nil {
+	if found := t.survey.judge(query); found.write != loneUpsert || !found.isPlain || found.own&fillsSession != 0 {
+		return
+	}
+	// The server also counts the lookups in its catalog and its statistics as it first uses a table, so it makes those now.
+	if _, err := t.conn.ExecContext(ctx, "EXPLAIN "+query, args...); err == nil {
 		t.lookups.explained = 0
 		t.lookups.isCounting = t.run(ctx, countLookups(&t.lookups.explained)) == nil
 	}

@@ -18,7 +18,7 @@ func TestTheServiceWaitsForEachRowThatAWriteLockedAfterARestart(t *testing.T) {
 		isControl       bool
 	}{
 		{"DELETE FROM counts WHERE k = 'booking'", "", true},
-		{"INSERT INTO counts VALUES ('new', 1)" + orSet, foundRows, true},
+		{"INSERT INTO unused VALUES ('new', 1)" + orSet, foundRows, true},
 		{"INSERT INTO counts VALUES ('booking', 1)" + orSet, foundRows, true},
 
 		{"UPDATE counts SET n = 1", "", false},
@@ -32,7 +32,7 @@ func TestTheServiceWaitsForEachRowThatAWriteLockedAfterARestart(t *testing.T) {
 	for _, c := range cases {
 		for _, way := range []string{"a handler", "a step"} {
 			db := dialect.Database(t)
-			db.Do(`INSERT INTO counts VALUES ('booking', 0), ('voyage', 1)`)
+			db.Do(`INSERT INTO counts VALUES ('booking', 0), ('voyage', 1)`, `CREATE TABLE unused LIKE counts`)
 			store := open(t, db.DSN+c.settings, runLines)
 			sqltest.Check(t, errors.Join(holdAs(ctx, way, store, sqltest.Request(1, c.write)), store.Close()))
 			afterwards = append(afterwards, func() {
