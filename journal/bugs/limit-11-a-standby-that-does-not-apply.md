@@ -15,4 +15,5 @@ After each commit of theirs they read the primary's position, and answer once as
 To match each row of `pg_stat_replication` with an address was rejected: its names need not differ, and one frozen standby of two would stop the service until the primary dropped it. A look once a second would miss the votes that wait for a standby as it starts.
 
 **Cost in PostgreSQL.** With a synchronous standby the list is needed, and each answer takes two more round trips to the primary and a shared one to the standbys. Standbys that take no connections need the operator's word.
+In three alternating runs of `-bench Parts/standby/commit` on a busy machine, a part of sixteen callers took 0.73, 0.67 and 0.75 ms, against 0.69, 0.62 and 0.71 ms with only the look at the standby left out. One caller's took 5.3, 4.9 and 6.5 ms, against 7.9, 4.2 and 4.9 ms.
 The outbox's relay still takes the primary's word for an event of a local transaction, as that transaction's own commit did.
