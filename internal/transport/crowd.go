@@ -19,6 +19,7 @@ const (
 	rankUsual    rank = iota
 	rankYielding      // see [Endpoint.Yields]
 	rankListener      // every other dialer may be waiting for the listeners to find each other
+	rankIdle          // see [Endpoint.Idle]. An earlier release takes it for the usual
 )
 
 func (c cookie) rank() rank { return rank(c[0]) }
@@ -29,6 +30,8 @@ func (e *Endpoint) rank() rank {
 		return rankListener
 	case e.Yields:
 		return rankYielding
+	case e.Idle:
+		return rankIdle
 	}
 	return rankUsual
 }
@@ -38,6 +41,8 @@ func (r rank) places() int {
 	switch r {
 	case rankYielding:
 		return maxPending / 4
+	case rankIdle:
+		return maxPending / 3
 	case rankListener:
 		return maxPending + maxPendingPerHost
 	}
