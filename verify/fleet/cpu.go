@@ -44,9 +44,9 @@ func (c *cpu) turn(p *process) time.Duration {
 		p.node.Endpoint.Receive(p.clock(), packet.Addr, packet.Data)
 	}
 	c.socket = c.socket[len(batch):]
-	spent := time.Duration(len(batch)) * readCost
+	spent := time.Duration(len(batch)) * w.scaled(readCost)
 	next := p.step(func(to netip.AddrPort, packet []byte) {
-		spent += sendCost
+		spent += w.scaled(sendCost)
 		p.emitIn(max(spent, c.member.busyUntil-w.now), to, packet)
 	})
 	w.tally.link, w.tally.longestTurn = w.tally.link+spent, max(w.tally.longestTurn, spent)

@@ -5,6 +5,8 @@ package main
 import (
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // Handshakes cost so much here that these thousand endpoints keep an acceptor as busy as 16,000 would.
@@ -30,4 +32,38 @@ func TestAFleetOutlastsARestartAndABlackout(t *testing.T) {
 	if got.took[servicesBack] > got.took[clientsBack]*9/10 {
 		t.Error("the services were not let in ahead of the clients")
 	}
+}
+
+// Handshakes cost so much here that the services take six seconds to return, as they do in scenarios/fleet.toml.
+func TestAFleetThatIsSlowToReconnectSettlesInTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(shape{acceptors: 3, cores: 8, services: 800, replicas: 1, clients: 100, rate: 3000, handshake: 28 * ms})
+	w.measure(w.start)
+	got := w.measure(w.blackout)
+	if got.longestLock > outage+5*time.Second {
+		t.Errorf("the services that held locks were not let in first: %v", got)
+	}
+	t.Run("its callers are answered too", func(t *testing.T) {
+		if knownbug.Fails(t, "open-22"); got.took[settled] > 5*time.Second {
+			t.Error(got)
+		}
+	})
+}
+
+// This is a hundredth of 400 services with 30 replicas each and 4,000 clients, at 5,000 bookings a second, on small acceptors.
+func TestAQuickReleaseFailsNoBooking(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, phase func(*world)) {
+		w := newWorld(shape{acceptors: 3, cores: 4, services: 4, replicas: 30, clients: 40, rate: 50, handshake: 70 * ms, phase: time.Second, scale: 100})
+		w.measure(w.start)
+		w.runFor(3 * time.Second)
+		if got := w.measure(func() { phase(w) }); len(got.failed) > 0 || len(got.waits) == 0 {
+			t.Error(got)
+		}
+	}
+	t.Run("control", func(t *testing.T) { play(t, (*world).steady) })
+	t.Run("the fleet doubles", func(t *testing.T) {
+		knownbug.MayFail(t, "open-40") // any change to what is sent gives the run another course
+		play(t, (*world).release)
+	})
 }

@@ -29,6 +29,7 @@ type shape struct {
 	acceptors, cores            int
 	services, replicas, clients int
 	rate                        float64
+	scale                       int // if set, each process stands for so many, in what its packets cost and the time that a launch takes
 	phase, handshake            time.Duration
 	sole, timed, collects       bool
 }
@@ -66,6 +67,8 @@ func newWorld(s shape) *world {
 	}
 	return w
 }
+
+func (s shape) scaled(d time.Duration) time.Duration { return d * time.Duration(max(s.scale, 1)) }
 
 func (w *world) after(d time.Duration, f func()) { w.events.Push(w.now+d, f) }
 
@@ -142,7 +145,7 @@ func (w *world) start() {
 
 // launch starts a whole fleet, at 2,000 processes a second.
 func (w *world) launch() {
-	length := time.Duration(w.services*w.replicas+w.clients) * 500 * us
+	length := time.Duration(w.services*w.replicas+w.clients) * w.scaled(500*us)
 	for i := range w.services * w.replicas {
 		w.within(length, func() { w.addReplica(w.stores[i%w.services]) })
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -110,6 +111,15 @@ func TestAStoreIsGivenOnlyWhatItCanFinishInTime(t *testing.T) {
 		if s.offer(1); s.longestHold > flow.LockTime || s.committed < 1800 {
 			t.Errorf("%s: a part was held for %v, and %d committed", name, s.longestHold, s.committed)
 		}
+	}
+}
+
+// The test above is the control. Until its first outcomes return, this store looks like one that applies any number at once.
+func TestAFirstBurstIsFinishedInTimeByAStoreThatCommitsFiftyASecond(t *testing.T) {
+	knownbug.Fails(t, "open-26")
+	s := &pacedStore{finish: 20 * ms}
+	if s.offer(0); s.longestHold > flow.LockTime {
+		t.Errorf("a part was held for %v", s.longestHold)
 	}
 }
 
