@@ -88,6 +88,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [containment](containment.md): Slow services are asked first, and excess work is shed at the client. Partly superseded.
 - [overload](overload.md): One rule replaced nine limits.
 - [saturated-hosts](saturated-hosts.md): The services of one process share a limit, since they share a queue.
+- [a-window-at-the-store](a-window-at-the-store.md): A process gives its store no more than it can finish in time.
 - [refusing-cheaply](refusing-cheaply.md): What was left of overload, and the targets that it still misses.
 - [floods-and-dead-operators](floods-and-dead-operators.md): A flood of lookups had honest work refused, and callers spun while a pause ran out.
 

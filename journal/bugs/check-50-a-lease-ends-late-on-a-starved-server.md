@@ -1,6 +1,6 @@
 # check-50. A lease ends late on a database server that is short of CPU
 
-**Open.** No outcome changes. A server with no processor is among the guarantees' assumptions, but one that the service's own work has swamped is not. That has no marked test, since it takes saturated cores. The audit's runs below show it.
+**Open.** No outcome changes. A server with no processor is among the guarantees' assumptions, but one that the service's own work has swamped is not. [The window](../a-window-at-the-store.md) now bounds the outcomes that such a server owes, but not its rollbacks.
 
 **How it showed.** In the audit's `sql-schema` at 335b50f7 (seed 1865755570), four pieces of work in MariaDB stayed open for 3.3 to 3.57 s. The server's threads were queueing for a processor by 15 to 19 s a second.
 That is taken for the cause, since the services' own timers were under 0.1 s late. The statements were not traced.
@@ -13,3 +13,4 @@ Such a server makes other things late too. At 510873a7, in `sql-upgrade` (seed 2
 **Why it stays.** Only the server can release its locks, so a long enough stall beats any lease. A shorter lease would move the limit, and abort more honest work. That was not tried.
 
 **Test.** `TestALeaseEndsInTimeOnAStarvedServer` (`store/mysql`) stops the server as the lease ends, and wants the lock free within a second of its resuming.
+`TestALeaseEndsInTimeOnAServerThatItsOwnWorkHasSwamped` (`keelwrighttest`) has a store that rolls back 50 a second, and is expected to fail.

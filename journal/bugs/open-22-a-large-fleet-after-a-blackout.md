@@ -6,6 +6,10 @@
 
 **Cause.** The machine is saturated, and [the sessions alone take five or six seconds to return](../thousands-of-processes.md#what-is-left).
 
-**Not yet tried.** Let the holders of parts reconnect first, and measure on separate machines.
+**Partial fix.** A busy acceptor takes the handshakes of services that hold parts before those of services that hold none (`rankIdle`, in `transport/crowd.go`). In virtual time, with sessions that take six seconds to return,
+the longest lock fell from 7.5 to 4.0 s, the outage of 2 s included. Services that hold nothing return a little later.
 
-**Test.** It has no marked test, since it takes the whole machine. `scenarios/fleet.toml` shows it.
+**Tried.** An eighth of the scenario on four cores of a busy machine still broke P4, with a rough version of that change and without it, and with and without [the window](../a-window-at-the-store.md). Of nine runs one passed, and the others took 6 to 28 s to settle.
+Seven had collapsed before any fault, so they cannot tell the versions apart. The two slowest were of a build with the window, and were not traced.
+
+**Test.** `TestAFleetThatIsSlowToReconnectSettlesInTime` (`verify/fleet`). Its marked case is the callers, who still wait for 6.3 s. Services cost nothing there, so only `scenarios/fleet.toml` shows a saturated machine.

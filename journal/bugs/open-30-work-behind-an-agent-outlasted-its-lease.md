@@ -6,4 +6,6 @@
 
 **Cause.** It was not traced. From outside, work that is being prepared still looks open, so the lease may have been kept.
 
-**Test.** It has no marked test. Only that run of the audit has shown it, and nobody has tried to repeat it with a slow sync.
+**Test.** `TestWorkIsPreparedWithinItsLeaseOnASlowDisk` (`keelwrighttest`) shows that likely cause, and is expected to fail: a prepare that begins within the lease ends after it.
+
+**Why it stays.** No fix was tried. A database cannot be stopped in the sync of a prepare, so any lease is passed by a slow enough one. P4 covers that work, since it has been submitted.

@@ -6,4 +6,5 @@
 
 **Cause.** For each newcomer, every replica of its service is sent a whole board. No fix has been tried.
 
-**Test.** It has no marked test. Only that run, with tens of thousands of processes, has shown it.
+**Test.** `TestAQuickReleaseFailsNoBooking` (`verify/fleet`) is a hundredth of that fleet, on acceptors of four cores, and is marked. A quarter of the release's bookings fail there, mostly by timing out, and none afterwards.
+With eight cores none fails, but the test charges nothing for the state machine, as that run did.

@@ -1,10 +1,13 @@
 # time-14. Saved transactions wait without bound under overload
 
-**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#assumptions). Its test now stops at the bound, and has no mark. No fix exists while an acceptor is away. With all of them up, as in the test, the only one breaks another promise.
+**Partly open.** It remains for transactions that were begun earlier or elsewhere, and are then submitted faster than they can be decided. [The guarantees](../../docs/concepts/guarantees.md#assumptions) state that.
 
 **How it shows.** For eight seconds, three times as many saved transactions are submitted as the acceptors can decide. A call then waits for over 20 s. The excess waits unsent in the client, and holds no lock.
 
-**Why no fix exists.** A transaction that was saved with `MarshalBinary` may have been submitted from elsewhere, so the client cannot say *refused*. It can say *aborted* only once F+1 acceptors have saved that (P2).
+**Fix.** `Begin` refuses as *busy* while a saved transaction of that client has waited for as long as any other may. No copy exists yet, so that refusal is true. At three times the capacity the longest wait is now 2.9 s,
+and at ten times 4.2 (`TestAClientThatSavesWhatItBeginsIsAnsweredInTimeUnderOverload`, in `verify/sim`). The cost is that `Begin` fails under overload.
+
+**Why the rest has no fix.** A transaction that was saved with `MarshalBinary` may have been submitted from elsewhere, so the client cannot say *refused*. It can say *aborted* only once F+1 acceptors have saved that (P2).
 Closing an epoch saves any number of aborts at once, but it takes every acceptor, and P4 asks only for a majority. A bare majority must ask each transaction's participants, which costs more than a commit.
 So with an acceptor away every true answer but *unknown* takes a share of a finite capacity, and a caller may submit faster than that. One whose context ends is told *unknown*.
 
