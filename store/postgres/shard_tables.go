@@ -111,9 +111,13 @@ func (s *Store) GuardRows(ctx context.Context) error {
 const sharingRows = `WITH RECURSIVE below (id) AS (SELECT c.oid UNION SELECT inhrelid FROM pg_inherits JOIN below ON inhparent = id)
 	SELECT id FROM below UNION SELECT relid::oid FROM pg_partition_ancestors(c.oid)`
 
+// tableName is the same in every shard. An heir in another schema may have its parent's name.
+const tableName = `CASE WHEN c.relnamespace <> quote_ident(current_schema())::regnamespace AND c.oid IN (SELECT inhrelid FROM pg_inherits)
+	THEN c.relnamespace::regnamespace || '.' ELSE '' END || c.relname`
+
 // Columns go by their names, since shards may have them in different orders.
-const describeTables = `SELECT '', json_build_object('Name', c.relname, 'From', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END || c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
-	'Hash', format($$('x' || encode(sha256(convert_to(%L || ROW(%s)::text, 'UTF8')), 'hex'))::bit(60)::bigint$$, c.relname,
+const describeTables = `SELECT '', json_build_object('Name', ` + tableName + `, 'From', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END || c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
+	'Hash', format($$('x' || encode(sha256(convert_to(%L || ROW(%s)::text, 'UTF8')), 'hex'))::bit(60)::bigint$$, ` + tableName + `,
 		(SELECT string_agg(format('t.%I', attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)),
 	'Referrers', (SELECT json_agg(json_build_object('Name', conrelid::regclass,
 		'Join', conrelid::regclass || ' AS r ON ' || (SELECT string_agg(format('r.%I = t.%I', r.attname, t.attname), ' AND ') FROM unnest(conkey, confkey) AS k (own, other)

@@ -119,6 +119,13 @@ func TestATableThatInheritsFromAShardedOneIsComparedAndGuarded(t *testing.T) {
 	b.wantError(err, "belongs to another shard")
 }
 
+func TestAnHeirWithItsParentsNameIsNotTakenForIt(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	must(b.branches[0].(sqlBranch).db.Exec(fmt.Sprintf(`CREATE SCHEMA archive; CREATE TABLE archive.deposits () INHERITS (deposits);
+		INSERT INTO archive.deposits VALUES ('x', %d, 1)`, shard.Slots)))
+	b.wantError(b.mover().Spread(b.ctx(), 2), "differs from the original")
+}
+
 func TestAMoveStopsAndNamesARowThatIsTooLarge(t *testing.T) {
 	b, source, _ := withTheExample(t, `ALTER TABLE accounts ADD scan text`)
 	customer := customerAt(shard.Slots)
