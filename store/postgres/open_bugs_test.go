@@ -73,3 +73,15 @@ func TestAJoinedCallIsAdmittedThoughMaintenanceLocksTheClaims(t *testing.T) {
 		admitBeside(t, 30*time.Second)
 	})
 }
+
+// A replica that starts must list the held parts before it can finish them. The control is in TestNoVoteRestsOnAStandbyThatDoesNotSync.
+func TestAHeldPartIsFoundWhileTheStandbyCannotBeAsked(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "sql-4105")
+	db := dialect.Pair(t).Database(t)
+	leftHeld(t, db)
+	db.Do(`UPDATE keelwright_standby SET address = '` + t.TempDir() + `:5432'`)
+	if held, err := db.Store().Held(t.Context()); len(held) != 1 {
+		t.Errorf("Held = %v, %v", held, err)
+	}
+}

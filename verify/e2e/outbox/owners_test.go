@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/outbox"
 	"github.com/keelwright/keelwright/store/mysql"
@@ -56,5 +57,31 @@ func TestTwoServicesInOneDatabaseEachPublishTheirOwnEvents(t *testing.T) {
 				t.Errorf("the two brokers have %q", got)
 			}
 		})
+	}
+}
+
+// The event is as 9d016a19 adds one, for customs.
+func TestNoRelayTakesAnEventThatAnotherServiceLeftBeforeItsUpgrade(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "sql-4104")
+	server, err := localdb.New(localdb.Postgres)
+	check(t, err)
+	defer server.Close()
+	profile, err := os.ReadFile(keelwrighttest.New(t).ServiceProfile("billing"))
+	check(t, err)
+	ctx := keelwright.Outside(t.Context())
+	pool, _, err := postgres.OpenDB(ctx, server.DSN(""), keelwright.WithProfile(profile))
+	check(t, err)
+	defer pool.Close()
+	box, err := outbox.Open(ctx, pool)
+	check(t, err)
+	_, err = pool.ExecContext(ctx, `INSERT INTO keelwright_outbox (id, topic, event_key, payload) VALUES (repeat('A', 26), 'booked', 'customs', '')`)
+	check(t, err)
+	check(t, box.Add(ctx, pool, outbox.Event{Topic: "booked", Key: "billing"}))
+	var billing broker
+	stop := relay(box, billing.publish)
+	billing.await(t, "billing", 1, 30*time.Second)
+	if stop(); len(billing.payloads("customs")) > 0 {
+		t.Error("billing has published an event of customs")
 	}
 }
