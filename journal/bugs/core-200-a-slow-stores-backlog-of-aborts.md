@@ -10,3 +10,5 @@
 
 **Why it stays.** To drop the inquiries that come during the look gained almost nothing. To do without the look brings back a split, which is worse, and a read from before the abort misses whatever a replica has accepted since.
 Fewer calls would only move the limit: a store that takes one at a time is late with some backlog.
+
+To read the roster from only one part of each transaction left 38 parts held after five seconds, where 70 are now, and was not kept. [The window](../a-window-at-the-store.md) does not help, since these parts were prepared before the store became slow.

@@ -7,3 +7,5 @@
 **Cause.** A start took many syncs, and closings and recoveries outbid each other. Both have been mended since. What remains has not been traced, and the audit has not run on such disks again.
 
 **Test.** `TestP4HoldsWhenTwoAcceptorsStartEmptyOnVerySlowDisks` (`verify/sim`). Two of its eight seeds miss, by up to 0.15 s.
+
+[The window at the store](../a-window-at-the-store.md) changed nothing here: two seeds still miss. Nothing else was tried.

@@ -11,3 +11,5 @@
 **Tests.** `TestASlowServiceCommitsOnLongLinksAndOnSlowDisks` (`verify/sim`), and `TestOnlyAnAnswerThatCountsInNoBallotLeavesBeforeTheSync` (`internal/protocol/acceptor`).
 
 **Cost.** None. With syncs of up to 200 ms, 7 in 200 still miss the deadline that time-5 brings forward.
+
+**Tried.** With a deadline that slow disks bring no further forward than 2.6 s, at most 3 in 100 were aborted. But with syncs of up to 400 ms and a hung handler, 4 seeds of 20 then broke P4, by up to 1.5 s. So it was not kept.
