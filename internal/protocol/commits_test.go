@@ -318,7 +318,7 @@ func TestNoVoteRestsOnAServerThatHasGone(t *testing.T) {
 		request protocol.Message
 		result  func(*participant.Participant, protocol.Time)
 	}{
-		"a prepare": {protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}}, func(p *participant.Participant, now protocol.Time) {
+		"a prepare": {protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}, Roster: vesselAlone}, func(p *participant.Participant, now protocol.Time) {
 			p.Prepared(now, part, nil)
 		}},
 		"an inquiry": {protocol.Inquiry{ID: part.ID, Service: part.Service}, func(p *participant.Participant, now protocol.Time) {
@@ -359,8 +359,8 @@ func (c *contest) isAYesInFlight() bool {
 // may have given its key away.
 func TestAVoteIsNotRepeatedForAPartThatTheStoreHasLost(t *testing.T) {
 	t.Parallel()
-	part := nthPart(1)
-	prepare := protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}}
+	part := showable
+	prepare := protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}, Roster: vesselAlone}
 	for sign, give := range map[string]func(*participant.Participant, protocol.Time){
 		"a failover": func(p *participant.Participant, _ protocol.Time) { p.FailedOver() },
 		"an outage": func(p *participant.Participant, now protocol.Time) {
@@ -373,10 +373,12 @@ func TestAVoteIsNotRepeatedForAPartThatTheStoreHasLost(t *testing.T) {
 			n := c.serveVolume(volume{seriesOf(part): 1}, 0)
 			p := n.Machine.(*participant.Participant)
 			c.heal()
+			c.open(part.ID.Epoch)
 			c.hand(c.acceptors[0], n, prepare)
 			p.Prepared(c.now, part, nil)
 			n.step()
 			p.Synced(c.now)
+			c.untilAYes()
 			if c.isolate(c.acceptors[0]); lost {
 				delete(n.volume, seriesOf(part))
 			}

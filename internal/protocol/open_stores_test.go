@@ -20,13 +20,26 @@ func withAndWithout(t *testing.T, id string, story func(t *testing.T, trigger bo
 	})
 }
 
+// The coordinator has the vote, accepts the commit, and is cut off. The store loses the part, which claims no key.
 func TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows(t *testing.T) {
-	withAndWithout(t, "open-13", func(t *testing.T, away bool) {
-		c, data := afterADeath(1)
+	story := func(t *testing.T, private, away bool) {
+		c := newContest(1, 1)
+		c.private = private
+		voter := c.serveVolume(volume{}, 0)
+		p := voter.Machine.(*participant.Participant)
+		c.heal()
+		c.open(showable.ID.Epoch)
+		c.offer(c.acceptors[0], voter, showable)
+		p.Prepared(c.now, showable, nil)
+		p.Tick(c.now)
+		if p.Synced(c.now); !c.untilAYes() {
+			t.Fatal("there is no vote")
+		}
+		c.remove(voter)
 		c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
 		c.isolate(c.acceptors[0])
-		c.accept(nthPart(1), c.acceptors[0])
-		n, inReach := c.serveVolume(data, 0), c.acceptors[:2]
+		c.accept(showable, c.acceptors[0])
+		n, inReach := c.serveVolume(voter.volume, 0), c.acceptors[:2]
 		if away {
 			inReach = c.acceptors[1:]
 		}
@@ -34,6 +47,10 @@ func TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows(t *testing.T) {
 		if began, _ := c.offer(c.acceptors[1], n, nthPart(2)); began {
 			t.Error("the store lacks a part that may commit, and begins work")
 		}
+	}
+	t.Run("a store that can fail over", func(t *testing.T) { story(t, false, true) })
+	t.Run("an embedded one", func(t *testing.T) {
+		withAndWithout(t, "open-13", func(t *testing.T, away bool) { story(t, true, away) })
 	})
 }
 
@@ -69,12 +86,13 @@ func TestAServiceThatRestartsWorksOnceALostGroupHasEmptyDisks(t *testing.T) {
 func TestNoVoteFollowsTheLossOfACommitUnderARunningProcess(t *testing.T) {
 	withAndWithout(t, "open-8", func(t *testing.T, lost bool) {
 		c, data := afterADeath(1)
-		n, earlier, next := c.serveVolume(data, 0), nthPart(1), nthPart(2)
+		n, earlier, next := c.serveVolume(data, 0), nthPart(1), showable
 		p := n.Machine.(*participant.Participant)
 		c.heal()
 		if c.accept(earlier, c.acceptors...); !lost {
 			data[seriesOf(earlier)] = 1
 		}
+		c.open(next.ID.Epoch)
 		c.offer(c.acceptors[0], n, next)
 		data[seriesOf(next)] = 1
 		p.Prepared(c.now, next, nil)

@@ -30,7 +30,7 @@ func afterADeath(groups int) (*contest, volume) {
 // offer has an acceptor ask a process to prepare a part. It reports whether the store was called, or else the reason for a refusal.
 func (c *contest) offer(from, n *contestant, part protocol.Part) (began bool, refusal string) {
 	before := n.marker.prepares
-	c.hand(from, n, protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}})
+	c.hand(from, n, protocol.Prepare{ID: part.ID, Op: protocol.Op{Service: part.Service}, Roster: vesselAlone})
 	for _, l := range c.links {
 		for _, m := range slices.Concat(l.inbox[:]...) {
 			if vote, is := m.(protocol.Vote); is && vote.ID == part.ID {
@@ -78,8 +78,9 @@ func TestAProcessThatRunsOutlastsAGroupUntilItsStoreFailsOver(t *testing.T) {
 	for _, failsOver := range []bool{false, true} {
 		c, data := afterADeath(2)
 		n := c.serveVolume(data, 0)
-		p, underWay := n.Machine.(*participant.Participant), partIn(0, 1)
+		p, underWay := n.Machine.(*participant.Participant), showable
 		c.heal()
+		c.open(underWay.ID.Epoch)
 		for _, a := range c.acceptors[3:] {
 			c.isolate(a)
 		}
@@ -92,7 +93,7 @@ func TestAProcessThatRunsOutlastsAGroupUntilItsStoreFailsOver(t *testing.T) {
 		p.Prepared(c.now, underWay, nil)
 		c.runAmong(100*time.Millisecond, c.acceptors[:3])
 		p.Synced(c.now)
-		voted := c.isAYesInFlight()
+		voted := c.untilAYes()
 		if n.hasEveryKey() {
 			t.Error("its store has been out of reach, and a key is free without the other group's word")
 		}
@@ -271,9 +272,10 @@ func TestNoVoteRestsOnAPartThatAnOutageHasLost(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []bool{false, true} {
 		c, data := afterADeath(1)
-		n, part := c.serveVolume(data, 0), nthPart(1)
+		n, part := c.serveVolume(data, 0), showable
 		p := n.Machine.(*participant.Participant)
 		c.heal()
+		c.open(part.ID.Epoch)
 		c.offer(c.acceptors[0], n, part)
 		if p.Prepared(c.now, part, nil); !lost {
 			data[seriesOf(part)] = 1
@@ -281,7 +283,7 @@ func TestNoVoteRestsOnAPartThatAnOutageHasLost(t *testing.T) {
 		p.Reviewed(c.now, nil, false)
 		p.Reviewed(c.now, nil, true)
 		c.heal()
-		if p.Synced(c.now); c.isAYesInFlight() == lost {
+		if p.Synced(c.now); c.untilAYes() == lost {
 			t.Errorf("whether the part is lost is %t, and so is whether it votes prepared", lost)
 		}
 	}

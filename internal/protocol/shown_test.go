@@ -11,10 +11,13 @@ import (
 
 var vesselAlone = (&protocol.Submit{Ops: []protocol.Op{{Service: "vessel"}}}).Roster()
 
+// showable is a part that the acceptors list, once its epoch is open.
+var showable = protocol.Part{ID: vesselAlone.ID(protocol.Epoch{}), Service: "vessel"}
+
 // open tells every acceptor that an epoch exists.
 func (c *contest) open(e protocol.Epoch) {
-	for i, a := range c.acceptors {
-		c.hand(c.acceptors[(i+1)%3], a, protocol.Series{ID: e.Series, Incarnations: c.incarnations(), Reach: e.Number + 1})
+	for i, a := range c.acceptors[:3] {
+		c.hand(c.acceptors[(i+1)%3], a, protocol.Series{ID: e.Series, Incarnations: c.incarnations()[:3], Reach: e.Number + 1})
 	}
 }
 

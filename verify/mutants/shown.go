@@ -3,7 +3,13 @@ package main
 // shownBugs let a part that claims a key get a vote before a majority has listed it.
 var shownBugs = []bug{
 	{"key-voted-for-unshown", "A part that claims a key votes without being shown.", []edit{
-		{protocol, "s.mayVote = !p.ClaimsKey(m)", "s.mayVote = true"},
+		{protocol, "s.mayVote = !p.ClaimsKey(m) && !p.showsEveryPart()", "s.mayVote = true"},
+	}},
+	{"keyless-part-unshown", "A store that can fail over votes for a part that no majority has listed.", []edit{
+		{protocol, " && !p.showsEveryPart()", ""},
+	}},
+	{"shown-doubt-lets-work-begin", "Such a store takes new work while it lacks a part that was shown.", []edit{
+		{protocol, " && !p.doubtsAShownPart()", ""},
 	}},
 	{"held-part-reported-unshown", "A part that was found in the store is reported as held without being shown.", []edit{
 		{protocol, "&& p.holdsBack(f)", "&& false"},

@@ -58,3 +58,9 @@ func TestP4HoldsWhenAnAcceptorIsCutOffFromStoresWhoseSyncsVaryWidely(t *testing.
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { loseCoordinatorAndCutOffTheNext(t, seed, 80*ms, 600*ms, false) })
 	}
 }
+
+// TestASlowServiceCommitsOnLongLinksAndOnSlowDisks is the control.
+func TestASlowServiceCommitsOnLongLinksThoughItsPartsAreShown(t *testing.T) {
+	knownbug.Fails(t, "part-4201")
+	playAsDeployed(t, func(p *plan) { p.link.Delay, p.claims = 150*ms, true }, func(w *world) { demandSlowCommits(t, w) })
+}

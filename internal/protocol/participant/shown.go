@@ -11,6 +11,7 @@ import (
 )
 
 // A part that may claim an idempotency key gets a vote of prepared only once a majority of the acceptors have listed it.
+// So does every part in a store that can fail over, where all new work waits as keys do.
 //
 // One acceptor with the vote could commit the transaction long afterwards. If the store lost the part meanwhile, and nobody in
 // reach knew of it, the key would be given away and commit twice. But keys wait for a majority's lists, and for the outcome of
@@ -35,6 +36,21 @@ type showings struct {
 
 	showing map[protocol.Part]*showing
 	inOrder []*showing // those that have waited, or that a report may need again
+}
+
+// showsEveryPart is true of a store that can fail over, and so lose its last parts in an ordinary fault.
+func (p *Participant) showsEveryPart() bool {
+	return p.sharing != nil && p.sharing.counted && !p.sharing.private
+}
+
+// doubtsAShownPart reports whether such a store lacks a part whose vote may be with an acceptor that is away.
+func (p *Participant) doubtsAShownPart() bool {
+	for part := range p.sharing.doubts {
+		if p.showsEveryPart() && !p.isNeighbours(part) {
+			return true
+		}
+	}
+	return false
 }
 
 // unshown begins to show a durable part if it must be, and returns nil if it need not wait for that. local may be nil.
