@@ -25,7 +25,7 @@ An acceptor of `28b0bb78` keeps no list and counts as having answered, so the ru
 
 ## What is left, and why it is no wrong answer
 
-A lost part *without* a key can still be known only to an acceptor out of reach, and its transaction can commit later. Every service did vote prepared, and everybody learns that one outcome. The store lacks its part, as it would if the commit had been saved a moment before the failover,
+Since [open-13](bugs/open-13-a-lost-part-that-one-acceptor-knows.md), a store that can fail over shows every part. In the others, a lost part *without* a key can still be known only to an acceptor out of reach, and its transaction can commit later. Every service did vote prepared, and everybody learns that one outcome. The store lacks its part, as it would if the commit had been saved a moment before the failover,
 and the service stops and names it in the same way. It has served other work meanwhile, which no design avoids without this wait for every vote. The first design would have turned some of those losses into aborts, but could not have prevented the rest.
 
 ## What went wrong on the way

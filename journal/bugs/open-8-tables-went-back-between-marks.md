@@ -14,4 +14,4 @@ To treat these lists as a newcomer does would have refused keys for a moment at 
 
 **Tests.** `TestALostCommitIsFoundThoughItsTablesWentBackByAMoment`, `TestALostCommitIsFoundThoughAnotherReplicaAppliedIt`, and `TestAProcessFindsThatItsStoreHasLostACommit`, which again allows one second. The planted bugs are `shared-store-trusted`, `own-commit-unwatched` and `held-part-watched-once`.
 
-**Cost.** One `Confirm` for each commit, or two with several replicas, off the commit's path. The SQL stores answer up to 256 in one inspection. Each acceptor sends one replica the last two seconds' ids, every second. It was not timed.
+**Cost.** One `Confirm` for each commit, or two with several replicas, off the commit's path. The SQL stores answer up to 256 in one inspection. Each acceptor sends one replica the last two seconds' ids, every second. In one run each of `postgres.toml` at 200 bookings a second, a booking took 6% more CPU and 15% more bytes. On four saturated cores, `hot-rows.toml` committed 5,003 bookings where it had committed 7,734. Both figures include [part-1103](part-1103-an-untold-abort-holds-up-new-work.md)'s notes, and the other fixes between 848cb6a7 and e0fb433a.
