@@ -40,7 +40,7 @@ No mark covers what the oracle did not already excuse, so fresh seeds can still 
 ## The audit's sample
 
 [It](../verify/audit/sample.go) has a fixed seed, and a third of each scenario's load. A first trial gave those with databases their whole load, at which each takes nearly three cores.
-It leaves out upgrades, the libraries, pauses, `force` and the rotation of keys, which have tests of their own. We ran each scenario three to five times, mostly with one core each. These failed.
+It leaves out upgrades, the libraries, pauses, `force` and the rotation of keys, which have tests of their own. We ran each scenario five to eight times, mostly with one core each. These failed.
 
 | scenario | rule | cause |
 | --- | --- | --- |
@@ -49,6 +49,8 @@ It leaves out upgrades, the libraries, pauses, `force` and the rotation of keys,
 | `mysql-replicas` | `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md): its server restarts while an acceptor is away. It is marked. |
 | the same, in the first trial | `lease-ends` | Two leases took 3.03 and 3.49 s, beside a compiler and a sync of 345 ms. That looks like [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md), and is not marked. |
 | `vandal` | `stalls-cost-time` | Nine calls were refused as busy, beside a compiler and other tests. We infer [open-20](bugs/open-20-invented-transactions-shut-others-out.md). It is marked only while an acceptor queues for a processor for over a second in each. |
+| the same, with sixteen at once on busy cores | `locks-freed` | A service voted at the deadline, 0.3 s after an acceptor was killed. The stores were then asked five times in 1.7 s, and the locks lasted 5.02 s. Why those ballots failed is not traced. It is marked as open-20, by inference, up to 7 s and while a process is short of CPU. |
+| `mysql-replicas` | `locks-freed` | After MySQL's restart its threads queued for 12.8 s a second, and the service gave no vote for 3.5 s. An acceptor and two replicas were killed meanwhile, and a lock lasted 5.01 s. It is marked as [record-2201](bugs/record-2201-a-service-is-slow-to-return-after-a-crash.md), up to 7 s and while that server is short of CPU. |
 | four at once | `honest-answer` | The fix of [open-43](bugs/open-43-three-misleading-errors.md) gives `ErrInvalid` at a closed client, in place of *unknown*. The audit now takes that as a refusal, once it has told that client to stop. |
 
 ## The unsteady tests
@@ -60,7 +62,7 @@ The runs below were made once each. A seed repeats the faults and not the timing
 | [flake-1](bugs/flake-1-a-successor-was-killed-too-early.md), [flake-2](bugs/flake-2-a-late-prepare-was-taken-for-the-next.md) | `groups`, `pause-operator` | **Traced.** The second failed again, and is [check-4202](bugs/check-4202-a-repeated-submit-waits-out-a-pause.md). |
 | flake-3, flake-4 | Fifteen scenarios, at a load of 400 on 32 cores | **Not proven.** All passed with their seeds at `9d016a19`, on six cores each. On one core, `hung` and `sql-chaos` still pass. `far-groups-5` then has 1,327 refusals and a lookup of 7.5 s, but no late lock. |
 | flake-5 | `tcp-chaos`, with an answer after 5.17 s | **Not traced.** Its seed passes on six cores, and on one. |
-| flake-6 | `libraries-agents`, with slow connections | **Not proven.** [record-9](bugs/record-9-restarted-agents-were-slow-to-connect.md) has three possible causes, of which two are fixed. The same script passes in `libraries-one-python-agents`. |
+| flake-6 | `libraries-agents`, with slow connections | **Not proven.** [record-9](bugs/record-9-restarted-agents-were-slow-to-connect.md) has three possible causes, of which two are fixed. Its seed now passes. |
 | flake-7 | `crowd-5` and `crowd-steps` found no sole coordinator | **Not traced.** Both pass with seed 1 on four cores, and so does `crowd-sockets-slow`. |
 | flake-8 | An empty store was not refused | See [loose-20](bugs/loose-20-a-store-with-only-its-name.md). |
 | flake-9 | `TestForgedReplayedAndTruncatedPackets` lost four sessions | **Not traced.** We had suspected a stall of 2.5 s. But it passes if its whole process is stopped for 3 s between the two counts. |

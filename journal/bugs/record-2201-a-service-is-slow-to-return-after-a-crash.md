@@ -12,3 +12,5 @@ Which of these happened in the audit has not been traced.
 **Tried.** Since the fix of [sql-3901](sql-3901-waiting-calls-keep-a-server-slow.md), that seed has passed both of its runs, on about two cores. But a caller was still told *unreachable* 5.3 s after a restart, so it is not fixed. No shorter wait has been tried.
 
 **Test.** `TestAReplicaWorksWithin5sOfTheRestartOfItsSlowDatabase` (`internal/protocol`) shows the wait for a late replica, and is marked as a known bug.
+
+Beside a second fault, that slow return has also [kept a lock for 5.01 s](../loose-and-unsteady-checks.md#the-audits-sample).
