@@ -32,6 +32,7 @@ type sight struct {
 	began    time.Time
 	err      error // why it does not count
 	cluster  string
+	started  string // tells it from another, since it may be listed under two addresses
 	position uint64
 }
 
@@ -67,17 +68,17 @@ func redirect(primary *pgconn.Config, address string) *pgconn.Config {
 // The pause between two looks is an eighth of the wait so far, within these bounds.
 const leastPause, longestPause = 200 * time.Microsecond, 50 * time.Millisecond
 
-func (b *server) await(ctx context.Context, g goal) error {
+func (b *server) await(ctx context.Context, g goal) sight {
 	for began := time.Now(); ; {
 		switch found := b.look(ctx); {
 		case ctx.Err() != nil:
-			return fmt.Errorf("%s is behind, or does not answer", b.address)
+			return sight{err: fmt.Errorf("%s is behind, or does not answer", b.address)}
 		case found.err != nil:
-			return fmt.Errorf("%s: %w", b.address, found.err)
+			return sight{err: fmt.Errorf("%s: %w", b.address, found.err)}
 		case found.cluster != g.cluster:
-			return fmt.Errorf("%s is a standby of another server", b.address)
+			return sight{err: fmt.Errorf("%s is a standby of another server", b.address)}
 		case found.position >= g.position:
-			return nil
+			return found
 		}
 		_ = sqlstore.Sleep(ctx, min(max(time.Since(began)/8, leastPause), longestPause)) // the next turn says why it ended
 	}
@@ -125,7 +126,7 @@ func (b *server) read() (err error) {
 		}
 	}
 	row, err := values(ctx, b.conn, `SELECT pg_is_in_recovery(), current_setting('fsync'), system_identifier,
-		greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0' FROM pg_control_system()`)
+		greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0', extract(epoch FROM pg_postmaster_start_time()) FROM pg_control_system()`)
 	switch {
 	case err != nil:
 		b.disconnect()
@@ -135,7 +136,7 @@ func (b *server) read() (err error) {
 	case row[1] != "on":
 		return errors.New("it has fsync off, so a power cut could lose what it has received: run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf() there")
 	}
-	b.last.cluster = row[2]
+	b.last.cluster, b.last.started = row[2], row[4]
 	b.last.position, err = strconv.ParseUint(row[3], 10, 64)
 	return err
 }

@@ -72,15 +72,16 @@ func (s *Set) Await(ctx context.Context, primary Primary) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sqlstore.DialLimit)
 	defer cancel()
-	results := make(chan error, len(g.servers))
+	results := make(chan sight, len(g.servers))
 	for _, b := range g.servers {
 		go func() { results <- b.await(ctx, g) }()
 	}
 	var reasons []error
-	for answers := range g.servers {
-		if reason := <-results; reason != nil {
-			reasons = append(reasons, reason)
-		} else if answers+1-len(reasons) == g.copies {
+	synced := map[string]bool{}
+	for range g.servers {
+		if found := <-results; found.err != nil {
+			reasons = append(reasons, found.err)
+		} else if synced[found.started] = true; len(synced) == g.copies {
 			return nil
 		}
 	}
