@@ -8,8 +8,9 @@
 
 **Fixed in part.** A newer replica now undoes nothing in a table that was made or renamed after the part's oldest entry in the log. The part stays held and the service logs the remedy, as for any other part.
 
-**Why the rest cannot be.** A part that stays held is written again, and its first entry is then pruned. Take one run in which the table is replaced and the part is then reserved, and another in which it is reserved, the table is replaced by one with the same rows, and the part is written again.
-The database ends up the same, but only the first abort should change a row. Nor has the new table a guard to stop that release's own replicas.
+**What is left.** A part that stays held is written again, and its first entry is then pruned, so it can look newer than a table that has replaced its own. Nor has the new table a guard to stop that release's own replicas.
+
+**Not tried.** A newer replica could save its verdict as it writes such a part again, and hold any that was written again without one.
 
 **Tests.** `TestAnEarlierReleasesPartUndoesNothingInANewerTable` and `TestAnAbortIsRightWhateverHasChangedSinceTheVote` (`store/postgres/reserve`). The second has a case for the rewrite, and one for the part that is written again, which is expected to fail. They write such a part into the log, and do not run that release.
 

@@ -4,6 +4,8 @@
 
 **How it showed.** Two services were upgraded with a backlog. 208 events went to the wrong broker, as they would have before. 18 were sent twice, since each service's relay now has a lease.
 
-**Why no fix exists.** Such an event does not say whose it is, and nor does one from a pool of `sql.Open`. Its row is the same whichever service added it, and to publish none would strand every lone service's backlog. The changelog has the upgrade step.
+**Cause.** Such an event does not say whose it is, and nor does one from a pool of `sql.Open`. The changelog has the upgrade step.
+
+**Not tried.** A relay could hold such events, loudly, once `keelwright_relay` shows a second service. That would not cover the time before that service's relay first starts.
 
 **Test.** `TestNoRelayTakesAnEventThatAnotherServiceLeftBeforeItsUpgrade` (`verify/e2e/outbox`), which is marked as a known bug.
