@@ -36,7 +36,7 @@ func (m *Map) LearnTable(from int, t *Table) {
 // learn also believes an older generation from the supposed owner, since restores can take a generation back.
 func (m *Map) learn(from int, r Redirect) bool {
 	was := m.owners[r.Slot]
-	if r.Generation > m.generations[r.Slot] || from == int(was) {
+	if Later(r.Generation, m.generations[r.Slot]) || from == int(was) {
 		m.owners[r.Slot], m.generations[r.Slot] = r.Owner, r.Generation
 	}
 	return m.owners[r.Slot] != was

@@ -38,6 +38,11 @@ const onceEmptied = 1 << 32
 // firstMoved is the least generation that a slot's first move gives it. Below that, it was moved by a release that set no such bit.
 const firstMoved = 1 << 16
 
+// Later reports whether one generation follows another. The bit only breaks a tie, since a restore can undo the emptying.
+func Later(a, b uint64) bool { return rank(a) > rank(b) }
+
+func rank(generation uint64) uint64 { return generation%onceEmptied*2 + generation/onceEmptied }
+
 // MayHideALoss reports whether a slot of some generation may have been emptied without a record of that.
 func MayHideALoss(generation uint64) bool { return generation%onceEmptied < firstMoved }
 
@@ -103,9 +108,9 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 	case Import:
 		ok, next.Position = at(Receiving), r.Position+1
 	case Give:
-		ok, next = at(Drained) && o.Generation > r.Generation && o.Owner != s.Shard, s.ownedBy(o)
+		ok, next = at(Drained) && Later(o.Generation, r.Generation) && o.Owner != s.Shard, s.ownedBy(o)
 	case Take:
-		ok, next = at(Receiving) && o.Generation > r.Generation && o.Owner == s.Shard, s.ownedBy(o)
+		ok, next = at(Receiving) && Later(o.Generation, r.Generation) && o.Owner == s.Shard, s.ownedBy(o)
 	case Disown:
 		ok = r.Phase == Leftover || r.Phase == Receiving
 		enter(Leftover)
@@ -119,12 +124,12 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 			next.Move++ // any other name will do, but for the 0 of a record that no order has touched
 		}
 	case Settle:
-		ok, next = o.Tenure == s.Tenure && (o.Generation > r.Generation || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
+		ok, next = o.Tenure == s.Tenure && (Later(o.Generation, r.Generation) || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
 		if next.Phase == Leftover && o.More {
 			next.Position = s.stale(r, onceEmptied)
 		} else if next.Phase == Leftover {
 			next.Position = s.stale(r, o.Generation)
-		} else if o.Generation > r.Generation || r.Move == Emptied {
+		} else if Later(o.Generation, r.Generation) || r.Move == Emptied {
 			next.Move, next.Generation = Emptied, o.Generation|onceEmptied
 		}
 	case Keep:

@@ -83,7 +83,7 @@ func Mending(entries []Entry, shard int) Head {
 	var otherReceives, otherOwns bool
 	for i, e := range entries {
 		if i != shard {
-			wrong = wrong || int(e.Owner) == shard && e.Generation > own.Generation // callers are sent here, so it must serve them or send them on
+			wrong = wrong || int(e.Owner) == shard && Later(e.Generation, own.Generation) // callers are sent here, so it must serve them or send them on
 			otherReceives, otherOwns = otherReceives || e.Phase == Receiving, otherOwns || e.Phase.Owned()
 		}
 	}
@@ -99,7 +99,7 @@ func Mending(entries []Entry, shard int) Head {
 }
 
 func latestOf(entries []Entry) Entry {
-	return slices.MaxFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Generation, b.Generation) })
+	return slices.MaxFunc(entries, func(a, b Entry) int { return cmp.Compare(rank(a.Generation), rank(b.Generation)) })
 }
 
 func (e Entry) serves() bool { return e.Phase.Owned() && !e.Doubt }
@@ -181,7 +181,8 @@ func (s Survey) Balance(batch int) (m Move, left int) {
 			break
 		}
 		m.First--
-		m.Generation = max(m.Generation, entries[m.First].Generation+1)
+		next := entries[m.First].Generation + 1
+		m.Generation = max(m.Generation%onceEmptied, next%onceEmptied) | (m.Generation|next)&onceEmptied
 	}
 	if m.Generation == 2 {
 		m.Generation = firstMoved

@@ -102,10 +102,10 @@ func Orphan(giver int, table func(shard int) *Table) (_ Slot, heir int) {
 	for slot := Slot(1); slot <= Slots; slot++ {
 		for t := table(giver); t != nil && t.Entries[slot].Generation > 0 && !t.Entries[slot].Phase.Owned(); {
 			given := t.Entries[slot]
-			if t = table(int(given.Owner)); t == nil || t.Entries[slot].Generation > given.Generation {
+			if t = table(int(given.Owner)); t == nil || Later(t.Entries[slot].Generation, given.Generation) {
 				continue
 			}
-			if got := t.Entries[slot]; got.Generation < given.Generation && (got.Phase != Receiving || given.Phase != Leftover) {
+			if got := t.Entries[slot]; Later(given.Generation, got.Generation) && (got.Phase != Receiving || given.Phase != Leftover) {
 				return slot, int(given.Owner)
 			}
 			break

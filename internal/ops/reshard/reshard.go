@@ -199,7 +199,7 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 			}
 		}
 		task.Tenure, task.More = tenures[task.Shard].Tenure, task.Op == shard.Settle && shard.MayHideALoss(task.Generation)
-		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return e.Generation < task.Generation }) {
+		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return shard.Later(task.Generation, e.Generation) }) {
 			return false, m.empty(ctx, s, task)
 		}
 		if err := m.carryOut(ctx, task); err != nil || task.Op != shard.Settle {

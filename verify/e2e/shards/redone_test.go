@@ -9,6 +9,11 @@ import (
 
 // Both shards go back to before a move, which is then made again. So the target has backups from two pasts.
 func TestABackupFromAnUndoneMoveIsNotTakenForOneOfItsRepeat(t *testing.T) {
+	t.Run("it has the moved rows", func(t *testing.T) { redoMove(t, false) })
+	t.Run("its slot had been emptied", func(t *testing.T) { redoMove(t, true) })
+}
+
+func redoMove(t *testing.T, emptied bool) {
 	b := newBank(t, newEmbedded).split(2)
 	generations := []uint64{1, 0}
 	backUp := func(n int) string { return b.exchange(n, b.branches[n].(embeddedBranch).dir, 0) }
@@ -23,6 +28,10 @@ func TestABackupFromAnUndoneMoveIsNotTakenForOneOfItsRepeat(t *testing.T) {
 	}
 	monday := []string{backUp(0), backUp(1)}
 	b.moveOnce()
+	if emptied {
+		restore(1, t.TempDir())
+		repair()
+	}
 	tuesday := backUp(1)
 	restore(0, monday[0])
 	restore(1, monday[1])
@@ -34,6 +43,8 @@ func TestABackupFromAnUndoneMoveIsNotTakenForOneOfItsRepeat(t *testing.T) {
 	check(err) // a control
 
 	restore(1, tuesday)
+	_, err = b.dial("audit").Await(b.ctx(), id, service)
+	b.wantError(err, "keelwright shard repair")
 	repair()
 	_, err = b.dial("audit").Await(b.ctx(), id, service)
 	b.wantError(err, "cannot tell")
