@@ -4,24 +4,25 @@ A transaction's connection is made before its handler runs. So the do_connect li
 and must choose the same.
 """
 
+import inspect
 from typing import Any
 
 from sqlalchemy import Engine, event
 
 from ._errors import UsageError
 
-_GIVEN, _CHOSEN = "keelwright.given", "keelwright.chosen"  # in a connection's info: the driver's arguments, before and after the listeners
+_CHOSEN = "keelwright.chosen"  # in a connection's info: the driver's arguments, as the listeners left them
 
 REMEDY = "a transaction's connection is made before its handler runs: choose a tenant with SET LOCAL, or use a QueuePool if every caller gets the same"
 
 
 def watch(engine: Engine) -> None:
-    event.listen(engine, "do_connect", _note_given, insert=True)
+    event.listen(engine, "do_connect", _note_given)
     event.listen(engine, "connect", note_chosen, insert=True)
 
 
 def _note_given(_dialect: object, record: Any, args: list[Any], named: dict[str, Any]) -> None:
-    record.info.update({_GIVEN: (list(args), dict(named)), _CHOSEN: (args, named)})
+    record.info[_CHOSEN] = args, named
 
 
 def note_chosen(_conn: object, record: Any) -> None:
@@ -36,8 +37,9 @@ def check(engine: Engine, record: Any) -> None:
     listeners = [listener for listener in engine.dialect.dispatch.do_connect if listener is not _note_given]
     if not listeners:
         return
-    if _GIVEN in record.info:
-        args, named = (given.copy() for given in record.info[_GIVEN])
+    if _CHOSEN in record.info:
+        args = list(engine.dialect.create_connect_args(engine.url)[0])
+        named = dict(inspect.getclosurevars(engine.pool._creator).nonlocals["cparams"])  # with connect_args. No listener can be sure to come first
         for listener in listeners:
             if (own := listener(engine.dialect, record, args, named)) is not None:
                 own.close()

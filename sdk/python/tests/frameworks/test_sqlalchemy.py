@@ -132,7 +132,8 @@ class Engines(Case):
 
     def note_by_do_connect(self, name: str) -> None:
         def on_connect(_dialect: object, _record: object, _args: object, parameters: dict[str, Any]) -> None:
-            parameters["options"] = f"-c app.tenant={tenant.get()}"
+            parameters.setdefault("options", f"-c app.tenant={tenant.get()}")
+            parameters["options"] += " -c app.added=1"
             parameters.setdefault("password", str(uuid.uuid4()))
 
         def function(tx: Transaction) -> None:
