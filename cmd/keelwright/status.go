@@ -109,7 +109,7 @@ func requireWell(a admin.Answer[admin.Status], name string) error {
 		switch {
 		case s.Name != name && shard.Service(s.Name) != name:
 		case !s.Connected:
-			return fmt.Errorf("the shard %q is not connected to acceptor %d: check that it runs, and read its log", s.Name, a.Acceptor)
+			return fmt.Errorf("the shard %[1]q is not connected to acceptor %[2]d: check that it runs, or if it has no slots, run `keelwright revoke service/%[1]s`", s.Name, a.Acceptor)
 		case s.StoreError != "":
 			return fmt.Errorf("a replica of %q takes no work: %s", s.Name, s.StoreError)
 		}

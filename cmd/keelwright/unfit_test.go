@@ -25,3 +25,21 @@ func TestStatusFailsForAConnectedServiceThatTakesNoWork(t *testing.T) {
 	s.eventually("status -p c/admin.toml", "accept the risk first")
 	s.fails("status -p c/admin.toml yard", "takes no work")
 }
+
+func TestStatusFailsForAShardThatIsDownUntilItIsRevoked(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+	s.eventually("status -p c/admin.toml", "1 of 1")
+	s.ok("issue service yard.shard-1 --authority c/authority.toml")
+	db := must(embedded.Open(t.TempDir(), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	defer db.Close()
+	defer must(keelwright.Start(s.ctx, filepath.Join(s.dir, "c/services/yard.toml"), db, keelwright.WithShards(1))).Close()
+	stop := s.participate("c/services/yard.shard-1.toml", nil)
+	s.eventually("status -p c/admin.toml yard yard.shard-1", "1 of 1")
+	stop()
+	s.eventually("status -p c/admin.toml", "yard.shard-1: acceptor 0 says")
+	s.fails("status -p c/admin.toml yard", "keelwright revoke service/yard.shard-1")
+	s.eventually("revoke service/yard.shard-1 --authority c/authority.toml", "")
+	s.eventually("status -p c/admin.toml yard", "1 of 1")
+}
