@@ -107,7 +107,7 @@ func (r statusReport) require(services []string) error {
 func requireWell(a admin.Answer[admin.Status], name string) error {
 	for _, s := range a.View.Services {
 		switch {
-		case s.Name != name && shard.Service(s.Name) != name:
+		case s.Name != name && shard.Service(s.Name) != name, s.Revoked:
 		case !s.Connected:
 			return fmt.Errorf("the shard %[1]q is not connected to acceptor %[2]d: check that it runs, or if it has no slots, run `keelwright revoke service/%[1]s`", s.Name, a.Acceptor)
 		case s.StoreError != "":

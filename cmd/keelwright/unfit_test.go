@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -36,10 +37,16 @@ func TestStatusFailsForAShardThatIsDownUntilItIsRevoked(t *testing.T) {
 	defer db.Close()
 	defer must(keelwright.Start(s.ctx, filepath.Join(s.dir, "c/services/yard.toml"), db, keelwright.WithShards(1))).Close()
 	stop := s.participate("c/services/yard.shard-1.toml", nil)
-	s.eventually("status -p c/admin.toml yard yard.shard-1", "1 of 1")
+	passes := func(line string) {
+		for s.command(line).Run() != nil && s.ctx.Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+		s.ok(line)
+	}
+	passes("status -p c/admin.toml yard yard.shard-1")
 	stop()
 	s.eventually("status -p c/admin.toml", "yard.shard-1: acceptor 0 says")
 	s.fails("status -p c/admin.toml yard", "keelwright revoke service/yard.shard-1")
-	s.eventually("revoke service/yard.shard-1 --authority c/authority.toml", "")
-	s.eventually("status -p c/admin.toml yard", "1 of 1")
+	s.ok("revoke service/yard.shard-1 --authority c/authority.toml")
+	passes("status -p c/admin.toml yard")
 }

@@ -147,6 +147,7 @@ type Service struct {
 	Refusals    uint64        `json:"refusals,omitempty"`
 	KeptLists   int           `json:"kept_lists,omitempty"` // past retention, because it has not settled them
 
+	Revoked         bool          `json:"revoked,omitempty"`     // as a holder, so it will not return
 	Absence         string        `json:"absence,omitempty"`     // why it is not connected
 	StoreError      string        `json:"store_error,omitempty"` // why a replica's store does not answer, or takes no work
 	OldestUnapplied time.Duration `json:"oldest_unapplied_ns,omitempty"`

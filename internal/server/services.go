@@ -60,6 +60,14 @@ func (s *servicesFile) names(revoked func(key string) bool) []string {
 	return slices.Sorted(maps.Keys(s.keys))
 }
 
+// isRevoked reports whether the next start will leave a service out.
+func (s *servicesFile) isRevoked(name string, revoked func(key string) bool) bool {
+	s.mu.Lock()
+	key, ok := s.keys[name]
+	s.mu.Unlock()
+	return ok && revoked(key)
+}
+
 func (s *servicesFile) has(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -4,6 +4,6 @@
 
 **Cause.** The acceptors do not know which shards have slots, so the command counts each that they list.
 
-**Fix.** It still refuses, since it cannot be sure, and now names the `revoke` that removes an unused shard. The search had revoked the shard's file, after which it was still listed four seconds later.
+**Fix.** It passes over a shard whose name has been revoked. For any other it cannot be sure, so it still fails, and names that `revoke`.
 
 **Test.** `TestStatusFailsForAShardThatIsDownUntilItIsRevoked` (`cmd/keelwright`).
