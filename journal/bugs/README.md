@@ -413,7 +413,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [guard-2](guard-2-credentials-overfill-an-epoch.md) | A dozen credentials could make a majority of acceptors crash at every start | partly open |
 | [guard-3](guard-3-an-old-authority.md) | An old copy of the authority undid a revocation | fixed |
 | [guard-4](guard-4-a-printed-key.md) | The commands printed the private key in `KEELWRIGHT_PROFILE` | fixed |
-| [guard-5](guard-5-a-revoked-key-and-a-new-disk.md) | A revoked acceptor's key worked again through a new disk | open |
+| [guard-5](guard-5-a-revoked-key-and-a-new-disk.md) | A revoked acceptor's key worked again through a new disk | partly open |
 | [guard-6](guard-6-the-liveness-probe.md) | Anybody who reached the metrics port could fail the liveness probe | fixed |
 | [guard-7](guard-7-an-earlier-ca.md) | Returning to an earlier CA revived its revoked keys | fixed |
 | [guard-8](guard-8-endless-resends.md) | One client could have an acceptor resend to it without end | fixed |
@@ -435,7 +435,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [time-11](time-11-slow-dials-among-silent-acceptors.md) | A restarted service dialled slowly while dozens of acceptors were silent | fixed |
 | [time-12](time-12-lease-too-long.md) | Unprepared work held its locks for over three seconds | fixed |
 | [time-13](time-13-a-moments-silence-was-called-an-outage.md) | A moment's silence under overload was called an outage | fixed |
-| [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | a limit |
+| [time-14](time-14-saved-transactions-wait-under-overload.md) | Saved transactions wait without bound under overload | partly open |
 | [time-15](time-15-a-slow-service-was-aborted-after-an-outage.md) | A slow service's transactions were aborted for seconds after an outage | fixed |
 | [time-16](time-16-a-slow-service-never-committed-on-long-links.md) | A slow service never committed on long links | fixed |
 | [time-17](time-17-a-live-coordinator-was-taken-for-dead.md) | On slow disks, a live coordinator's transactions were aborted as abandoned | open |
@@ -485,7 +485,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
-| [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | open |
+| [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | partly open |
 | [core-170](core-170-an-abort-overtook-a-replacement.md) | An abort that overtook the news of a replacement could be changed | fixed |
 | [core-171](core-171-a-dropped-mark-looks-like-a-fork.md) | A restored store was taken for a fork, once a board had dropped an old mark | fixed |
 | [core-180](core-180-a-repeated-abort-undid-the-look.md) | A busy store never discarded two parts of one transaction | fixed |
@@ -638,8 +638,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-16](open-16-a-harmless-pause-of-triggers.md) | An aborted reservation stays held if triggers were disabled for a moment | open |
 | [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` could not abort a claim with routines that it made after `Migrate` | fixed |
 | [open-21](open-21-a-lookup-for-no-service-waits.md) | A lookup whose first service does not exist gets no answer | fixed |
-| [open-24](open-24-a-noticed-old-disk-loses-its-vote.md) | In an even group, an old disk that is noticed keeps locks beside a majority | open |
-| [open-26](open-26-more-is-admitted-than-can-be-finished.md) | A process is given more than its store can finish in five seconds | open |
+| [open-24](open-24-a-noticed-old-disk-loses-its-vote.md) | In an even group, an old disk that is noticed keeps locks beside a majority | fixed |
+| [open-26](open-26-more-is-admitted-than-can-be-finished.md) | A process is given more than its store can finish in five seconds | partly open |
 | [open-28](open-28-a-service-that-is-down-after-a-blackout.md) | After a majority has restarted, a service that is down keeps the others' locks | open |
 | [open-33](open-33-a-first-move-holds-up-work.md) | A SQL service's first move holds up its other work | open |
 | [open-34](open-34-slow-moves-in-mariadb.md) | Under load, `shard add` is slow in MariaDB | open |
@@ -708,12 +708,12 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-12](open-12-a-kept-outside-context.md) | A write with a kept `Outside` context outlasts an abort | a limit |
 | [open-17](open-17-a-missing-part-holds-up-a-retirement.md) | A part that no store holds can keep `retire` from ending | fixed |
 | [open-18](open-18-a-series-names-a-dead-disk.md) | In an even group, a series can name a dead disk for a healthy member | partly open |
-| [open-20](open-20-invented-transactions-shut-others-out.md) | A service's invented transactions have others' work refused | open |
+| [open-20](open-20-invented-transactions-shut-others-out.md) | A service's invented transactions have others' work refused | partly open |
 | [open-22](open-22-a-large-fleet-after-a-blackout.md) | With 4,000 endpoints on one machine, locks outlast five seconds after a blackout | open |
 | [open-25](open-25-empty-acceptors-on-very-slow-disks.md) | On very slow disks, locks outlast five seconds when two acceptors start empty | open |
 | [open-29](open-29-restarts-after-a-replacement.md) | If every member restarts after a replacement, older transactions wait as after a blackout | open |
 | [open-30](open-30-work-behind-an-agent-outlasted-its-lease.md) | Work behind an agent was open for more than three seconds | open |
-| [open-31](open-31-bystanders-of-a-slow-service-failed.md) | Bookings that touched no faulty service failed beside a slow one | open |
+| [open-31](open-31-bystanders-of-a-slow-service-failed.md) | Bookings that touched no faulty service failed beside a slow one | no bug |
 | [open-32](open-32-separate-clients-conflict-on-hot-rows.md) | Separate clients that take the same rows mostly fail with conflicts | open |
 | [open-40](open-40-a-quick-release-has-work-refused.md) | While a release starts thousands of processes, much work is refused | open |
 | [open-42](open-42-some-vetoes-are-never-pruned.md) | Some vetoes and floors are never pruned | open |
@@ -808,7 +808,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-3107](sql-3107-two-servers-gave-the-same-tickets.md) | Two servers could give out the same tickets | fixed |
 | [sql-3901](sql-3901-waiting-calls-keep-a-server-slow.md) | Calls that waited for a slow MySQL kept it slow | fixed |
 | [sql-3902](sql-3902-a-slow-survey-looked-like-a-broken-connection.md) | A transaction that waited long for the catalog failed with "driver: bad connection" | fixed |
-| [core-3106](core-3106-a-long-stall-is-taken-for-an-overload.md) | After a long stall, a service with slow steps refuses work for ten seconds | open |
+| [core-3106](core-3106-a-long-stall-is-taken-for-an-overload.md) | After a long stall, a service with slow steps refuses work for ten seconds | fixed |
 | [record-3201](record-3201-a-repeat-of-a-committed-key-got-unknown.md) | A repeat of a committed key got *unknown* from a healthy cluster | open |
 | [record-3301](record-3301-an-old-handler-hides-an-escape.md) | A handler of `9d016a19` hides that its call escaped | fixed |
 | [sql-3301](sql-3301-a-route-wrote-and-answered-409.md) | A route with no wrapper writes and answers 409, and its caller is told that nothing was applied | fixed |
@@ -833,3 +833,18 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-4001](record-4001-names-of-different-generations.md) | A backup was served if its credential's names had different generations | fixed |
 | [record-4003](record-4003-a-lost-groups-member-held-up-keys.md) | One member of a lost group returned, and every keyed call hung | fixed |
 | [record-4004](record-4004-a-word-that-never-worked.md) | A refusal named a word that never worked | fixed |
+| [check-4203](check-4203-a-no-whose-veto-failed.md) | The audit took a no for final although its veto had failed | fixed |
+| [core-4102](core-4102-a-trickle-shrank-the-window.md) | After a trickle, most of a burst was aborted at a store with no queue | fixed |
+| [core-4103](core-4103-an-update-just-after-start.md) | An update just after `Start` was confirmed off the record | fixed |
+| [core-4104](core-4104-a-tickets-sync-used-up-the-lease.md) | On a slow disk, the embedded store's tickets used up the lease | fixed |
+| [ops-4101](ops-4101-an-emptied-backup-outranked-a-move.md) | A backup of slots that had been emptied passed for a move that was made again | fixed |
+| [ops-4102](ops-4102-listeners-were-run-on-their-own-output.md) | A `do_connect` listener that used `setdefault` still chose the wrong tenant | fixed |
+| [ops-4103](ops-4103-a-linked-authority-had-two-locks.md) | A linked authority had two locks, so issued keys missed the ledger | fixed |
+| [ops-4104](ops-4104-status-failed-for-an-unused-shard.md) | `status NAME` fails for a stopped shard that never had a slot | fixed |
+| [part-4201](part-4201-shown-parts-are-late.md) | Parts that are shown first are late on very long links and slow disks | open |
+| [record-4002](record-4002-an-overload-sustained-itself.md) | After one stall, a service refused most steps for as long as the load lasted | fixed |
+| [sql-4101](sql-4101-a-new-name-stranded-events.md) | After a credential gained a name, its earlier events were never published | fixed |
+| [sql-4102](sql-4102-a-failed-guard-ended-the-wait.md) | A new shard's pool stopped waiting when its guard had failed | fixed |
+| [sql-4103](sql-4103-an-heir-with-its-parents-name.md) | A move took an heir for its parent if the two had one name | fixed |
+| [sql-4104](sql-4104-earlier-events-have-no-owner.md) | In a shared database, events that 9d016a19 left go to any service's broker | open |
+| [sql-4105](sql-4105-a-start-waits-for-a-standby-out-of-reach.md) | A PostgreSQL service that starts keeps its held parts' locks while no standby counts | open |
