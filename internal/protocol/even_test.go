@@ -283,63 +283,24 @@ func decideWithANewDisk(t *testing.T, strangers ...string) {
 	}
 }
 
-// oldDisksAmongFour leaves t1 undecided in a group of four, takes D down, and restarts B after some harm.
-// It reports whether t1 is decided five seconds later.
-func oldDisksAmongFour(t *testing.T, restartsSinceBackup int, harm func(*rig)) bool {
+// B, C and D save t1's commit. A has seen B's disk get further than its backup, and not C's.
+func TestANoticedOldDiskDoesNotVoteBesideASilentOne(t *testing.T) {
+	t.Parallel()
 	r := startRig(t, rigSetup{members: 4})
 	r.backUp()
-	for range restartsSinceBackup {
-		r.down("B")
-		r.up("B")
-	}
 	r.run(rigRetention / 2)
-	r.delay("A B C D", "Vote DirectVote")
-	r.submit("A")
-	r.down("B", "D")
+	r.isolate("A")
+	r.process("C").backup = r.process("C").log.clone()
+	r.delay("port vessel", "Decision")
+	r.submit("D")
+	r.require("client is told t1 committed")
+	r.down("B", "C", "D")
 	r.lose()
-	harm(r)
-	r.up("B")
-	r.run(5 * time.Second)
+	for _, name := range []string{"B", "C"} {
+		r.process(name).log = r.process(name).backup
+	}
+	r.heal()
+	r.up("B", "C")
+	r.run(10 * time.Second)
 	r.requireOneOutcome()
-	return r.saw("port applies t1") || r.saw("port discards t1")
-}
-
-func (r *rig) putBack(name string) { r.process(name).log = r.process(name).backup }
-
-// B restarts from a disk that is old enough for its peers to notice.
-func TestAnEvenGroupCountsAnOldDiskThoughItHasBeenNoticed(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		restarts int
-		harm     func(*rig)
-	}{
-		"control, B keeps its disk":     {0, func(*rig) {}},
-		"B's disk is old":               {0, func(r *rig) { r.putBack("B") }},
-		"it has forgotten two restarts": {2, func(r *rig) { r.putBack("B") }},
-		"B restarts again once it has been noticed": {0, func(r *rig) {
-			r.putBack("B")
-			r.isolate("C")
-			r.up("B")
-			r.run(time.Second)
-			r.down("B")
-			r.heal()
-		}},
-	} {
-		if !oldDisksAmongFour(t, c.restarts, c.harm) {
-			t.Errorf("%s: a majority and both services have talked for five seconds, and port still holds its locks", name)
-		}
-	}
-}
-
-func TestAnEvenGroupCountsNoSecondOldDisk(t *testing.T) {
-	t.Parallel()
-	if oldDisksAmongFour(t, 0, func(r *rig) {
-		r.down("C")
-		r.putBack("B")
-		r.putBack("C")
-		r.up("C")
-		r.run(time.Second)
-	}) {
-		t.Error("B, C and D may have chosen an outcome, and A has decided with the two that have forgotten it")
-	}
 }

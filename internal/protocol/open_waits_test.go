@@ -117,6 +117,25 @@ func TestAMajorityWithoutTheCommitOutweighsAMemberThatHasIt(t *testing.T) {
 	})
 }
 
+// Of four, D is down. B restarts from a disk that is old enough for its peers to notice, and so abstains.
+func TestAnEvenGroupCountsAnOldDiskThoughItHasBeenNoticed(t *testing.T) {
+	withOpenBug(t, "open-24", "B keeps its disk", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{members: 4})
+		r.backUp()
+		r.run(rigRetention / 2)
+		r.delay("A B C D", "Vote DirectVote")
+		r.submit("A")
+		r.down("B", "D")
+		if r.lose(); !isControl {
+			r.process("B").log = r.process("B").backup
+		}
+		r.up("B")
+		if r.run(5 * time.Second); !r.saw("port applies t1") && !r.saw("port discards t1") {
+			t.Error("a majority and both services have talked for five seconds, and port still holds its locks")
+		}
+	})
+}
+
 func TestAServiceThatIsDownAfterABlackoutKeepsNoLockOfAnother(t *testing.T) {
 	withOpenBug(t, "open-28", "vessel returns too", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})

@@ -11,12 +11,6 @@ var evenBugs = []bug{
 	{"empty-disk-takes-a-seat", "An empty disk votes in an even group's older series.", []edit{
 		{protocol, "if Even(a.Size) {\n\t\treturn a.Intact", "if false {\nreturn a.Intact"},
 	}},
-	{"every-old-disk-votes", "An even group counts any number of disks that are known to have gone back.", []edit{
-		{protocol, "min(a.WentBack, Forgetful(a.Size))", "a.WentBack"},
-	}},
-	{"noticed-disk-abstains", "Or none of them.", []edit{
-		{protocol, "min(a.WentBack, Forgetful(a.Size))", "0"},
-	}},
 	{"seat-has-two-disks", "A replacement that has caught up passes for the disk that it replaced.", []edit{
 		{protocol, "if cu.even() {\n\t\treturn true", "if false {\nreturn true"},
 	}},

@@ -201,7 +201,7 @@ var recoveryBugs = []bug{
 	}},
 	{"unrestarted-are-trusted", "F+1 acceptors that have never restarted make do with one participant.", []edit{
 		{protocol, "	Lost   int //", "Unrestarted int\nLost int //"},
-		{protocol, "Intact: (counted &^ lost).Count(),", "Unrestarted: t.unrestarted.Count(), Intact: (counted &^ lost).Count(),"},
+		{protocol, "Intact: counted.Count() - lost,", "Unrestarted: t.unrestarted.Count(), Intact: counted.Count() - lost,"},
 		{protocol, "return a.Wide() || a.bare() }", "return a.Wide() || a.bare() || a.Unrestarted > a.Size/2 && a.Participants >= Some }"},
 	}},
 	{"ballot-has-two-values", "A transaction's ballot may propose whatever its phase 1 finds.", []edit{

@@ -21,9 +21,8 @@ func (lg *ledger) noteUnrecoverable(s *series) {
 		return
 	}
 	var lost protocol.Members
-	survivors := lg.peers.survivors(s)
 	for i := range protocol.Member(lg.cfg.Size) {
-		if !survivors.Has(i) && (i == lg.cfg.Self || s.gossipedBy[i] == lg.peers.members[i].Incarnation) {
+		if lg.peers.lost(i, s) && (i == lg.cfg.Self || s.gossipedBy[i] == lg.peers.members[i].Incarnation) {
 			lost.Add(i)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 // A disk's lineage lists the incarnations whose writes it holds, and a disk counts as lost in a series that
@@ -72,55 +71,15 @@ func OfCommonestDisk(heard []protocol.Incarnation) (commonest protocol.Incarnati
 // our disk to be old. If the disk has part of that incarnation's writes, it gives up its claim to them and
 // to all before, and so counts as lost in any series that is older than the next incarnation.
 func (d *Disk) Compare(seen protocol.Position) (old, lineageChanged bool) {
-	if seen.Incarnation == 0 || seen.Incarnation == d.incarnation || d.earlier.Has(seen.Incarnation) {
+	if d.BeganEmpty() || seen.Incarnation == 0 || seen.Incarnation == d.incarnation || d.earlier.Has(seen.Incarnation) {
 		return false, false
 	}
-	switch i := d.find(seen.Incarnation); {
-	case i < 0 && d.ledTo(seen.Incarnation) && d.keepTraces(seen):
-		return true, true
-	case i < 0:
-		return !d.BeganEmpty(), false
-	case d.lineage[i].Index < seen.Index:
-		gone := d.lineage[:i+1]
+	i := slices.IndexFunc(d.lineage, func(p protocol.Position) bool { return p.Incarnation == seen.Incarnation })
+	if i >= 0 && d.lineage[i].Index < seen.Index {
 		d.lineage, d.earlier = d.lineage[i+1:], protocol.IncarnationRange{}
-		d.keepTraces(gone...)
 		return true, true
 	}
-	return false, false
-}
-
-func (d *Disk) find(b protocol.Incarnation) int {
-	return slices.IndexFunc(d.lineage, func(p protocol.Position) bool { return p.Incarnation == b })
-}
-
-// An even group must tell a disk that has gone back from a new one; see package quorum. So there a lineage keeps a trace of
-// each incarnation that ran on the disk and whose writes are no longer all there. A trace is the next number, which is even.
-// No series names that, so a build that knows nothing of traces finds the disk lost.
-
-func traceOf(b protocol.Incarnation) protocol.Incarnation { return (b | 1) + 1 }
-
-func isTrace(p protocol.Position) bool { return p.Incarnation != 0 && p.Incarnation%2 == 0 }
-
-// maxForgottenRestarts is about how far back a disk can go and still know a later incarnation for its own. Another disk's
-// passes for one about once in a million times, and its seat is then the one that may have forgotten.
-const maxForgottenRestarts = 16
-
-// ledTo reports whether an incarnation was drawn a few steps after one that ran on this disk.
-func (d *Disk) ledTo(b protocol.Incarnation) bool {
-	return slices.ContainsFunc(d.lineage, func(p protocol.Position) bool {
-		return (ranHere(p) || isTrace(p)) && b-p.Incarnation <= maxForgottenRestarts*maxIncarnationStep/2
-	})
-}
-
-// keepTraces adds the traces of some entries as far as there is room, the latest first, and reports whether any was new.
-func (d *Disk) keepTraces(gone ...protocol.Position) (added bool) {
-	for _, p := range slices.Backward(gone) {
-		if !isTrace(p) {
-			p.Incarnation = traceOf(p.Incarnation)
-		}
-		added = quorum.Even(len(d.seen)) && d.find(p.Incarnation) < 0 && d.Claim(p.Incarnation) || added
-	}
-	return added
+	return i < 0, false
 }
 
 // Disown gives up the claim to the writes of all earlier incarnations.

@@ -40,8 +40,3 @@ func (m *Member) LostIn(s *protocol.Series, i protocol.Member) bool {
 	}
 	return !m.Holds(s.Incarnations[i]) && !slices.ContainsFunc(s.Unconfirmed, m.Holds)
 }
-
-// WentBackIn reports whether the member has the very disk that a series names, and that has lost writes since.
-func (m *Member) WentBackIn(s *protocol.Series, i protocol.Member) bool {
-	return s.Incarnations != nil && m.LostIn(s, i) && slices.Contains(m.Lineage, traceOf(s.Incarnations[i]))
-}

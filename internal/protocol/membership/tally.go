@@ -11,7 +11,6 @@ type Tally struct {
 	heard       protocol.Members
 	unrestarted protocol.Members // answered from the very incarnation that the series names
 	lost        protocol.Members // answered from an incarnation that is known to have lost writes
-	another     protocol.Members // those of them whose disk is not known to be the one that the series names
 
 	// The rule allows for F bad disks at a time, but a phase can outlast that: an early answer may be
 	// from a disk that has since gone bad and been repaired, and a later one from a further bad disk.
@@ -36,9 +35,7 @@ func (t *Tally) Add(s *protocol.Series, from protocol.Member, m *Member) {
 	case m.ordinal > t.incarnationsKnown:
 		t.late.Add(from)
 	case m.LostIn(s, from):
-		if t.lost.Add(from); !m.WentBackIn(s, from) {
-			t.another.Add(from)
-		}
+		t.lost.Add(from)
 	}
 }
 
@@ -59,12 +56,9 @@ func (t Tally) Uncounted(s *protocol.Series) protocol.Members {
 // Answers sorts the answers that count, in a group of the given size.
 func (t Tally) Answers(s *protocol.Series, size int) quorum.Answers {
 	counted := t.heard&^t.Uncounted(s) | t.unrestarted
-	lost := t.lost & counted &^ t.unrestarted
+	lost := (t.lost & counted &^ t.unrestarted).Count()
 	protocol.Assert(counted>>size == 0, "only members of the group are counted")
-	return quorum.Answers{
-		Size: size, UnknownSeries: s.Incarnations == nil,
-		Intact: (counted &^ lost).Count(), Lost: lost.Count(), WentBack: (lost &^ t.another).Count(),
-	}
+	return quorum.Answers{Size: size, UnknownSeries: s.Incarnations == nil, Intact: counted.Count() - lost, Lost: lost}
 }
 
 // Among is the tally of only some members' answers.

@@ -22,18 +22,6 @@ func even(size, empty int, ballots string) Model {
 	}
 }
 
-// noticed is a group under the real rule, in which some disks are known to have gone back, and some more are empty.
-func noticed(size, old, empty int, ballots string) Model {
-	lost, wentBack := Set(1<<(old+empty)-1)<<(size-old-empty), Set(1<<old-1)<<(size-old)
-	answers := func(s Set) quorum.Answers {
-		return quorum.Answers{Size: size, Intact: (s &^ lost).Count(), Lost: (s & lost).Count(), WentBack: (s & wentBack).Count()}
-	}
-	return Model{
-		Size: size, Forgetful: old + empty, Ballots: ballots, Alike: true,
-		First: func(s Set) bool { return answers(s).InBallotZero() }, Higher: func(s Set) bool { return answers(s).InHigherBallot() },
-	}
-}
-
 func counted(size, forgetful, first, higher int, ballots string) Model {
 	return Model{
 		Size: size, Forgetful: forgetful, Ballots: ballots, Alike: true,
@@ -61,19 +49,15 @@ func with(m Model, change func(*Model)) Model {
 func TestTheseGroupsNeedNoService(t *testing.T) {
 	t.Parallel()
 	models := map[string]Model{
-		"five, four of them, two old disks":      counted(5, 2, 4, 4, "acac"),
-		"five, three and then four":              counted(5, 1, 3, 4, "aca"),
-		"nine, six of them, two old disks":       counted(9, 2, 6, 6, "ac"),
-		"two in each of three zones":             zoned("ac", 0b000011, 0b001100, 0b110000),
-		"four, one of them empty":                even(4, 1, "aca"),
-		"six, one of them empty":                 even(6, 1, "aca"),
-		"six, two of them empty":                 even(6, 2, "cac"),
-		"four, one noticed as old and one empty": noticed(4, 1, 1, "aca"),
-		"four, two noticed as old":               noticed(4, 2, 0, "aca"),
-		"six, one noticed as old and two empty":  noticed(6, 1, 2, "cac"),
-		"six, two noticed as old":                noticed(6, 2, 0, "aca"),
-		"four, acac":                             even(4, 0, "acac"),
-		"four, caca":                             even(4, 0, "caca"),
+		"five, four of them, two old disks": counted(5, 2, 4, 4, "acac"),
+		"five, three and then four":         counted(5, 1, 3, 4, "aca"),
+		"nine, six of them, two old disks":  counted(9, 2, 6, 6, "ac"),
+		"two in each of three zones":        zoned("ac", 0b000011, 0b001100, 0b110000),
+		"four, one of them empty":           even(4, 1, "aca"),
+		"six, one of them empty":            even(6, 1, "aca"),
+		"six, two of them empty":            even(6, 2, "cac"),
+		"four, acac":                        even(4, 0, "acac"),
+		"four, caca":                        even(4, 0, "caca"),
 	}
 	for _, ballots := range []string{"aac", "aca", "caa", "cac"} {
 		models["six, "+ballots] = even(6, 0, ballots)
