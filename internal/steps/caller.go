@@ -75,7 +75,8 @@ type Outgoing struct {
 	letIn   protocol.Time // when it was given room; [protocol.Never] until then
 	wait    time.Duration
 	sent    int
-	bounced int // answers of acceptors that could not pass it on
+	bounced int  // answers of acceptors that could not pass it on
+	exists  bool // one of them knew of its service
 }
 
 // NewCaller returns a caller for a client and its network.
@@ -249,9 +250,12 @@ func (c *Caller) turnAway(o *Outgoing) {
 }
 
 // onBounce takes one acceptor's word that it cannot pass a request on. Another may see better, and
-// one that has just started may not have heard of the service yet.
+// one that has just started, or has a new disk, may not have heard of the service yet.
 func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
 	o.bounced++
+	if o.exists = o.exists || why.Cause == protocol.Unreachable; o.exists && why.Cause == protocol.Invalid {
+		why = &protocol.Why{Cause: protocol.Unreachable, Service: why.Service}
+	}
 	fromMost := o.bounced >= len(c.relays) && 4*o.bounced >= 3*o.sent
 	// Once one step has waited for a service in vain, those that follow do not hold their locks for it.
 	lost := o.Request.Kind == Step && o.callee.lostAt != 0 && now-o.callee.lostAt < flow.OutageAfter

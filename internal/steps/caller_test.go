@@ -94,3 +94,30 @@ func TestOnlyTheFirstStepWaitsForAServiceThatIsDown(t *testing.T) {
 		t.Errorf("the first step took %v, and the second %v to ask three acceptors", first, second)
 	}
 }
+
+// Every third answer is from an acceptor with a new disk, which has never met the service.
+func TestAServiceIsNotInvalidIfAnyAcceptorKnowsOfIt(t *testing.T) {
+	for newDisk := range 3 {
+		net := new(relays)
+		c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+		c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}, {Series: 2 << 48}})
+		var failure *protocol.Why
+		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { failure = r.Failure }}
+		o.Encode(1)
+		now, answers := time.Millisecond, 0
+		for c.Call(now, o); failure == nil; c.Tick(now) {
+			now += time.Millisecond
+			bounces := net.bounces
+			net.bounces = nil
+			for _, m := range bounces {
+				if answers++; answers%3 == newDisk {
+					m.Why.Cause = protocol.Invalid
+				}
+				c.Receive(now, 0, m)
+			}
+		}
+		if failure.Cause != protocol.Unreachable {
+			t.Errorf("the step failed as %v", failure.Cause)
+		}
+	}
+}
