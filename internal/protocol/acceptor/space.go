@@ -21,14 +21,27 @@ func (a *Acceptor) SetLowOnSpace(now protocol.Time, low bool) {
 // needsALowDisk reports whether every majority within reach includes a disk that is low on space.
 // A member that only stalls is within reach, since it takes an outage to fill a disk. A disk that stays hung is one.
 func (ps *peers) needsALowDisk() bool {
-	var low, hung protocol.Members
+	var low protocol.Members
 	for i := range ps.members {
 		if ps.members[i].LowOnSpace {
 			low.Add(protocol.Member(i))
 		}
+	}
+	return low != 0 && !ps.isMajority(ps.membersReachableWithin(flow.OutageAfter)&^low&^ps.hungMembers())
+}
+
+// hungMembers is those whose disks have not answered for so long that it is an outage.
+func (ps *peers) hungMembers() (hung protocol.Members) {
+	for i := range ps.members {
 		if ps.members[i].Stalled && ps.now-ps.members[i].workedAt >= hungOutage {
 			hung.Add(protocol.Member(i))
 		}
 	}
-	return low != 0 && !ps.isMajority(ps.membersReachableWithin(flow.OutageAfter)&^low&^hung)
+	return hung
+}
+
+// needsAHungDisk reports whether every majority within reach includes one of those.
+func (ps *peers) needsAHungDisk() bool {
+	hung := ps.hungMembers()
+	return hung != 0 && !ps.isMajority(ps.recentlyReachableMembers()&^hung)
 }
