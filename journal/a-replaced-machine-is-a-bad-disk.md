@@ -55,6 +55,16 @@ To the true group that is the same as two late prepares of a transaction that no
 **The last rule is what is left to try.** A floor cannot be its fence, since a store that has one forgets what it applied, and no list has been chosen yet. It takes a new record in every store, users' own too, a new message, and an operator's way past a service that is gone for good.
 The model has no restored store, which would lose its fence.
 
+## Two simpler attempts
+
+**Wait for every service before a presumed abort,** as after a blackout. It was built and not kept. After one plain replacement, a service that is down then keeps the others' locks, and eleven stories fail, most in their set-up. The old pair could still tell a client *committed*.
+
+**Doubt a member that has been away.** Step 4 overlooks that B and C need a new session, which shows both that time has passed. So a member can refuse a commit in ballot 0 from one whose session is younger than the series, until it has heard from a majority without that one. The commit then goes by the services, where the veto shows.
+It must also refuse its own repeat of such a commit, which the first version missed. A bare majority opens a new series after it has lost touch, so that new work pays nothing.
+
+That takes about 50 lines and no format, and is in the history as "acceptor: take no stray commit from a member that has been away". The first row's story then has one outcome, and 300 seeds of the simulator pass.
+It was undone because seed 83 of `TestRandomSchedules/a_lying_service` kept a lock, and there was no time to trace that or to model the rule. **Try this again before the fence.** It cannot help two machines that were frozen at the same moment, with their session.
+
 ## What follows
 
 The guarantees state it once: a replaced machine counts as one of the F bad disks until it is destroyed. The defences that exist stay, since they cover the likeliest histories beyond that, such as the old machine with one empty disk. No more are added.

@@ -75,6 +75,9 @@ In the first no disk is bad, so P4 demands a decision. That decision contradicts
 Another could, as a second reading found. If an abort were told only once a service had it in its register, the third way would show, and the other two could both commit. `verify/model/disputes/blackout.go` confirms that these two rules suffice together, with honest and whole stores, and that neither does alone.
 They are not built. The first makes every lookup of an unused id wait for a service. The second must either keep an epoch open until every service is back, which [was tried](bugs/core-8-more-than-f-old-disks.md), or overrule a closed list, as only an operator now can.
 
+We have since reasoned through overruling a list without an operator, and built none of it. With every member's agreement, as `force` needs, parts that all services hold would wait for a member that is down, against P4. To fall back on the abort then is unsafe within the guarantees:
+one member that is resumed from before its agreement would tell the abort of a told commit. What is left is a majority's vote for each of the two outcomes, which is a second consensus, and is safe only once no acceptor of an earlier release runs.
+
 The same goes for a service that had heard of the outcome only in the memory of a replica which is now out of reach, since that cannot be told from one that has died. If it comes back and applies its part, the transaction is split.
 So it is if the process that knows of an abort is stalled, or has yet to reconnect, when another replica reports the part.
 

@@ -1,6 +1,6 @@
 # core-9. A replaced machine that returns changes an abort
 
-**Open.** In odd groups, what remains takes more than F bad disks. One of its three histories is beyond every design, and the other two are a trade-off. [The argument](../a-replaced-machine-is-a-bad-disk.md) has the tests that now show the limit, and [an attempt that failed](../a-replaced-machine-is-a-bad-disk.md#an-attempt-to-keep-the-group-from-aborting). [Even groups](../even-groups.md) do not have it. What follows is the history before that.
+**Open.** In odd groups, what remains takes more than F bad disks. One of its three histories is beyond every design, and the other two are a trade-off. [The argument](../a-replaced-machine-is-a-bad-disk.md) has the tests that now show the limit, and [an attempt that failed](../a-replaced-machine-is-a-bad-disk.md#an-attempt-to-keep-the-group-from-aborting). [A later one](../a-replaced-machine-is-a-bad-disk.md#two-simpler-attempts) mends the story of the snapshot, and is unfinished. [Even groups](../even-groups.md) do not have it. What follows is the history before that.
 
 **How it showed.** The old machine met only a member that had lost its directory. The client had been told *aborted*, and both services applied their parts.
 
