@@ -121,7 +121,7 @@ var identityBugs = []bug{
 		{protocol, "s.cleared || !incomplete && ", "s.cleared || "},
 	}},
 	{"doubts-let-work-begin", "A process takes new work while a part that its store lacks may have committed.", []edit{
-		{protocol, "!incomplete && !s.doubtsAVote()", "!incomplete"},
+		{protocol, "!incomplete && !s.doubtsAVote() && !p.doubtsAShownPart()", "!incomplete"},
 	}},
 	{"unchecked-group-answered", "A store is told to veto a part for a group that has not checked it.", []edit{
 		{protocol, "slices.Contains(p.sharing.groups, g)", "true"},
