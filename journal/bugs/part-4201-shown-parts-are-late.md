@@ -6,4 +6,4 @@
 
 **Cause.** Each vote waits a round trip and an acceptor's sync longer, and the deadlines allow for neither. To show a part while it is prepared would hide most of that, but a mark could then cover it before it exists.
 
-**Test.** `TestASlowServiceCommitsOnLongLinksThoughItsPartsAreShown`, which is expected to fail.
+**Tests.** `TestASlowServiceCommitsOnLongLinksThoughItsPartsAreShown` and `TestP4HoldsThoughPartsAreShown`, which are expected to fail.

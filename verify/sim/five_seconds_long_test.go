@@ -460,15 +460,19 @@ func loseCoordinatorAmongHungHandlers(t *testing.T, roundTrip, voteDeadline, lim
 
 func restartCoordinatorAmongHungHandlers(t *testing.T, seed uint64, roundTrip, voteDeadline, after, away, limit time.Duration) {
 	playSeedAsDeployed(t, seed, func(p *plan) { p.link.Delay, p.link.Loss, p.voteDeadline = roundTrip/2, 0.05, voteDeadline }, func(w *world) {
-		epoch, diesAt := w.clients[0].epochs[0], w.now+after
-		w.after(diesAt-w.now, func() { w.killFor(away, w.acceptors[epoch.Series.Opener()]) })
-		demandWaitsWithin(t, w, limit, w.now, diesAt+limit+2*time.Second, func() {
-			if w.now < diesAt {
-				if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
-					tx.stuck = w.services[1]
-				}
+		w.restartCoordinatorAmongHungHandlers(t, after, away, limit)
+	})
+}
+
+func (w *world) restartCoordinatorAmongHungHandlers(t *testing.T, after, away, limit time.Duration) {
+	epoch, diesAt := w.clients[0].epochs[0], w.now+after
+	w.after(diesAt-w.now, func() { w.killFor(away, w.acceptors[epoch.Series.Opener()]) })
+	demandWaitsWithin(t, w, limit, w.now, diesAt+limit+2*time.Second, func() {
+		if w.now < diesAt {
+			if tx := w.submitNow(w.mint(epoch, w.services[:2])); w.chance(0.1) {
+				tx.stuck = w.services[1]
 			}
-		})
+		}
 	})
 }
 
