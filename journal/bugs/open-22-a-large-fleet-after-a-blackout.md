@@ -10,6 +10,6 @@
 the longest lock fell from 7.5 to 4.0 s, the outage of 2 s included. Services that hold nothing return a little later.
 
 **Tried.** An eighth of the scenario on four cores of a busy machine still broke P4, with a rough version of that change and without it, and with and without [the window](../a-window-at-the-store.md). Of nine runs one passed, and the others took 6 to 28 s to settle.
-Seven had collapsed before any fault, so they cannot tell the versions apart. The two slowest were of a build with the window, and were not traced.
+Seven had collapsed before any fault, so they cannot tell the versions apart. The two slowest led to [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md).
 
 **Test.** `TestAFleetThatIsSlowToReconnectSettlesInTime` (`verify/fleet`). Its marked case is the callers, who still wait for 6.3 s. Services cost nothing there, so only `scenarios/fleet.toml` shows a saturated machine.

@@ -45,6 +45,10 @@ func (q *inquiryQueue) pop() protocol.Part {
 
 // enqueue takes an inquiry about a part that we know nothing of.
 func (p *Participant) enqueue(part protocol.Part, m protocol.Inquiry, askers protocol.Members) {
+	if p.keptOut(part.ID) {
+		p.recover(part, m.Raise, askers)
+		return
+	}
 	if p.recovering[part] == nil {
 		if !p.inquiries.hasRoom(m.Account) {
 			return

@@ -33,8 +33,9 @@ type window struct {
 
 	line                   []waitingPrepare
 	inLine                 map[protocol.ID]waitingTransaction
-	answeredAt             protocol.Time // the store's last answer
-	workedAt, workingSince protocol.Time // its last that shortened a queue, and the first of those since a pause
+	refused                map[protocol.ID]bool // those that have had a vote of busy, and no outcome yet
+	answeredAt             protocol.Time        // the store's last answer
+	workedAt, workingSince protocol.Time        // its last that shortened a queue, and the first of those since a pause
 }
 
 // A load is how a part counts in the window.
@@ -64,6 +65,7 @@ func newWindow() window {
 		prepares: flow.NewAllowance(prepareBurst, prepareBurst, flow.MaxQueueTime),
 		outcomes: flow.NewAllowance(firstOutcomes, outcomeBurst, outcomeHorizon),
 		byClient: map[string]int{},
+		refused:  map[protocol.ID]bool{},
 		inLine:   map[protocol.ID]waitingTransaction{},
 	}
 }
@@ -195,6 +197,10 @@ func (p *Participant) needsRoom(m protocol.Prepare) bool {
 }
 
 func (p *Participant) voteBusy(to protocol.AcceptorID, m protocol.Prepare) {
+	if len(p.refused) >= maxPending {
+		clear(p.refused)
+	}
+	p.refused[m.ID] = true
 	p.Send(to, protocol.Vote{ID: m.ID, Service: m.Op.Service, Cause: protocol.Busy, Reason: noRoom})
 }
 
@@ -225,8 +231,12 @@ func (p *Participant) serveLine() protocol.Time {
 	return protocol.Never
 }
 
+// keptOut reports whether a transaction's Prepare waits, or has been refused. It is no invention, and other services hold locks for it.
+func (p *Participant) keptOut(id protocol.ID) bool { return p.inLine[id].prepares > 0 || p.refused[id] }
+
 // dropFromLine follows an abort.
 func (p *Participant) dropFromLine(id protocol.ID) {
+	delete(p.refused, id)
 	if tx, waits := p.inLine[id]; waits {
 		p.inLine[id] = waitingTransaction{tx.prepares, true}
 	}

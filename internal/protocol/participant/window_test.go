@@ -142,3 +142,21 @@ func TestAStoreThatKeepsUpIsRefusedNothing(t *testing.T) {
 		}
 	}
 }
+
+// On a starved machine each round of calls takes long, so a few vetoes at a time would keep the other services' locks for half a minute.
+func TestPartsThatFoundNoRoomAreVetoedWithoutWaitingTheirTurn(t *testing.T) {
+	const parts = 2000
+	store := &recoverRecorder{}
+	p := New(3, store, store, nil)
+	p.Connected(0, 1, protocol.Identity{Role: protocol.RoleAcceptor})
+	p.Receive(0, 1, protocol.Notice{Version: 1, Serving: true})
+	for n := range uint64(parts) {
+		var id protocol.ID
+		binary.BigEndian.PutUint64(id.Digest[:], n)
+		p.Receive(0, 1, protocol.Prepare{ID: id, Op: protocol.Op{Service: "yard"}})
+		p.Receive(0, 1, protocol.Inquiry{ID: id, Service: "yard"})
+	}
+	if len(store.asked) != parts {
+		t.Errorf("the store was asked about %d of %d", len(store.asked), parts)
+	}
+}
