@@ -638,7 +638,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-16](open-16-a-harmless-pause-of-triggers.md) | An aborted reservation stays held if triggers were disabled for a moment | open |
 | [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` could not abort a claim with routines that it made after `Migrate` | fixed |
 | [open-21](open-21-a-lookup-for-no-service-waits.md) | A lookup whose first service does not exist gets no answer | fixed |
-| [open-24](open-24-a-noticed-old-disk-loses-its-vote.md) | In an even group, an old disk that is noticed keeps locks beside a majority | fixed |
+| [open-24](open-24-a-noticed-old-disk-loses-its-vote.md) | In an even group, an old disk that is noticed keeps locks beside a majority | open |
 | [open-26](open-26-more-is-admitted-than-can-be-finished.md) | A process is given more than its store can finish in five seconds | partly open |
 | [open-28](open-28-a-service-that-is-down-after-a-blackout.md) | After a majority has restarted, a service that is down keeps the others' locks | open |
 | [open-33](open-33-a-first-move-holds-up-work.md) | A SQL service's first move holds up its other work | open |
@@ -734,7 +734,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-2203](core-2203-a-move-missed-some-foreign-keys.md) | A move changed a row through a foreign key that it did not look for | fixed |
 | [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
 | [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | fixed |
-| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | fixed |
+| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | open |
 | [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | open |
 | [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | fixed |
 | [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | open |
@@ -848,3 +848,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-4103](sql-4103-an-heir-with-its-parents-name.md) | A move took an heir for its parent if the two had one name | fixed |
 | [sql-4104](sql-4104-earlier-events-have-no-owner.md) | In a shared database, events that 9d016a19 left go to any service's broker | open |
 | [sql-4105](sql-4105-a-start-waits-for-a-standby-out-of-reach.md) | A PostgreSQL service that starts keeps its held parts' locks while no standby counts | open |
+| [core-4111](core-4111-a-noticed-disk-voted-beside-a-silent-one.md) | A noticed old disk and a silent one aborted a told commit | fixed |
+| [ops-4006](ops-4006-serving-beside-hung-disks.md) | An acceptor said that it served while a majority's disks hung | fixed |
+| [record-4005](record-4005-a-new-disk-called-a-service-invalid.md) | After one disk was emptied, `Run` called a service that was only down invalid | fixed |
+| [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md) | After a blackout on a starved machine, the window made locks last longer | partly open |
