@@ -70,7 +70,7 @@ func (r *relay) onlyOwn(ctx context.Context, choose func(*row) bool) func(*row) 
 			r.passed, r.passedSince = e.ID, time.Now()
 		} else if len(theirs) == 0 && time.Since(r.passedSince) > callLimit {
 			r.warn(ctx, "the outbox has an event of another service, which only that service's relay will publish", "id", e.ID, "topic", e.Topic,
-				"if that service has gone", fmt.Sprintf("UPDATE keelwright_outbox SET id = LEFT(id, %d) WHERE id LIKE '%%%s'", randomLength, e.ID[randomLength:]))
+				"if that service has gone", "put its name back in a credential, and run that one's relay until its events have gone")
 		}
 		theirs[e.line] = true
 		return false

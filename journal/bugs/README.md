@@ -852,3 +852,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-4006](ops-4006-serving-beside-hung-disks.md) | An acceptor said that it served while a majority's disks hung | fixed |
 | [record-4005](record-4005-a-new-disk-called-a-service-invalid.md) | After one disk was emptied, `Run` called a service that was only down invalid | fixed |
 | [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md) | After a blackout on a starved machine, the window made locks last longer | partly open |
+| [core-4302](core-4302-a-logged-remedy-changed-ids.md) | The statement that a relay logged had events published under two ids | fixed |
