@@ -43,3 +43,20 @@ func TestAMemberThatForgetsANameGivesItToNoOtherStore(t *testing.T) {
 		})
 	}
 }
+
+func TestAMajorityGivesANewServiceItsName(t *testing.T) {
+	for name, emptied := range map[string]bool{"control: a member restarts": false, "a member's disk is emptied": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newContest(0, 1)
+			if emptied {
+				knownbug.Fails(t, "core-4402")
+				c.acceptors[1].synced = 0
+			}
+			c.restart(c.acceptors[1])
+			first := c.serve(1, 0)
+			if c.settle(append([]*contestant{first}, c.acceptors[1:]...), c.acceptors[1:]); !first.speaks() {
+				t.Error("the only store that has ever claimed the name did not get it")
+			}
+		})
+	}
+}

@@ -853,3 +853,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-4005](record-4005-a-new-disk-called-a-service-invalid.md) | After one disk was emptied, `Run` called a service that was only down invalid | fixed |
 | [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md) | After a blackout on a starved machine, the window made locks last longer | partly open |
 | [core-4302](core-4302-a-logged-remedy-changed-ids.md) | The statement that a relay logged had events published under two ids | fixed |
+| [core-4401](core-4401-a-seat-goes-to-a-lost-disk.md) | An even group gives an absent member's seat to a disk that it lost long ago | open |
+| [core-4402](core-4402-a-first-start-beside-an-emptied-disk.md) | A service's first start waits while every majority includes an emptied disk | open |
+| [core-4403](core-4403-refusals-beside-a-starved-service.md) | Work was refused as too busy beside a SQL service that was short of CPU | open |

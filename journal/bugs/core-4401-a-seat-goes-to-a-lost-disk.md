@@ -1,0 +1,16 @@
+# core-4401. An even group gives an absent member's seat to a disk that it lost long ago
+
+**Open.** Found by the simulator, in seeds 13000000019 and 13000000064. `TestAnOldDiskGivesNoSeatToADiskThatIsLongGone` (`verify/sim`) runs them. It has not been shown on real processes.
+
+**How it showed.** A group gave up 36 or 64 epochs as lost, with no more bad disks than it may have. Such epochs never close. No answer had been wrong when the runs ended.
+
+**Cause.** `ofLatestDisks` (`acceptor/mint.go`) takes the order in which an acceptor heard of the series for the order of a member's disks. An emptied acceptor can hear of a new series before the catalogs bring the old ones. In seed 13000000064, with four acceptors:
+
+1. A loses its disk and catches up. Then C does, and so takes A's first disk for a later one than its present disk.
+2. B goes back to a copy from before A's loss, and says that it last saw that first disk.
+3. C cannot reach A, and opens a series that names that disk. So A, which is whole, abstains in it.
+4. B goes back again before the series closes. Two of four now count as lost, which is for good.
+
+In the other seed, too, a new series names a disk that its member had lost before it last caught up. `11818bf8` has the same code, and gives up epochs in seed 13000000246, which we did not trace.
+
+**Tried.** No fix, for lack of time to attack one. The seat could ignore a peer that knows its disk to be old, as B did, but that would leave a silently old one. A script of the four steps did not fail. We had not made it force the order in which C hears of the series.

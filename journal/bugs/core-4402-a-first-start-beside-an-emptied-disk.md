@@ -1,0 +1,10 @@
+# core-4402. A service's first start waits while every majority includes an emptied disk
+
+**Open.** Found by the simulator, in seed 13000000034, which fails in the same way at `11818bf8`. `TestAMajorityGivesANewServiceItsName` (`internal/protocol`) shows it.
+
+**How it showed.** Four acceptors of six were up, and two of those had lost their disks. A service that had never been admitted got its name from only the other two, and still waited after ten seconds.
+
+**Cause.** It is the cost of [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md)'s fix. A new disk offers no name that it does not know until it has met every member.
+
+**Why it stays.** In a group of three, the emptied disk and the absent member may have given the name to another store, and the two who run cannot tell. To offer it would let a key commit twice.
+An even group could offer it if the emptied and the absent members together are no majority. That was not built, and would not help this seed, where they are four of six.
