@@ -2,10 +2,13 @@ package protocol_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
@@ -177,5 +180,73 @@ func TestAnInventedPartKeepsNoKeyWaiting(t *testing.T) {
 	next := k.serveVolume(k.voter.volume, 0)
 	if k.heal(); !next.hasEveryKey() {
 		t.Error("keys wait for another service's transaction, or for one in an epoch that does not exist")
+	}
+}
+
+// workOf counts the calls, of many, that the first acceptor passes on to a replica, and the same for parts. None arrives.
+func (c *contest) workOf(n *contestant) (calls, parts int) {
+	a := c.acceptors[0].Machine.(*acceptor.Acceptor)
+	c.peers++
+	a.Connected(c.now, c.peers, protocol.Identity{Role: protocol.RoleClient})
+	for i := range 16 {
+		a.Receive(c.now, c.peers, protocol.Request{Service: "vessel", Affinity: uint16(i)})
+		m := protocol.Submit{Nonce: protocol.Nonce{byte(i), byte(c.peers)}, Ops: []protocol.Op{{Service: "vessel"}}}
+		m.ID = protocol.Mint(a.Status().Notice.Epoch, m.Nonce, m.Ops)
+		a.Receive(c.now, c.peers, m)
+	}
+	for _, l := range c.links {
+		l.inbox[0] = slices.DeleteFunc(l.inbox[0], func(m protocol.Message) bool {
+			_, isCall := m.(protocol.Request)
+			_, isPart := m.(protocol.Prepare)
+			if isCall && l.ends[0] == n {
+				calls++
+			} else if isPart && l.ends[0] == n {
+				parts++
+			}
+			return isCall || isPart
+		})
+	}
+	return calls, parts
+}
+
+// One of two replicas keeps its link to the first acceptor, and loses some of the others.
+func TestAReplicaThatCannotShowItsPartsIsTheLastToGetWork(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		cut             []int
+		alone, getsWork bool
+	}{
+		"it reaches a minority":                   {cut: []int{1, 2}},
+		"it reaches a majority":                   {cut: []int{2}, getsWork: true},
+		"it reaches a minority of another group":  {cut: []int{4, 5}, getsWork: true},
+		"it reaches a minority, and has no other": {cut: []int{1, 2}, alone: true, getsWork: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !story.getsWork {
+				knownbug.Fails(t, "core-4301")
+			}
+			c, data := newContest(1, 2), volume{}
+			c.voteDeadline = time.Second / 2
+			c.restart(c.acceptors[0])
+			n, other := c.serveVolume(data, 0), c.serveVolume(data, 0)
+			c.runReaching(5*time.Second, c.acceptors)
+			c.hand(n, c.acceptors[0], protocol.Introduce{Replica: 1})
+			if c.hand(other, c.acceptors[0], protocol.Introduce{Replica: 2}); story.alone {
+				c.remove(other)
+			}
+			inReach := slices.Clone(c.acceptors)
+			for _, i := range slices.Backward(story.cut) {
+				inReach = slices.Delete(inReach, i, i+1)
+				c.cut(c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends == [2]*contestant{n, c.acceptors[i]} })])
+			}
+			c.runReaching(2*time.Second, inReach)
+			if calls, parts := c.workOf(n); calls > 0 != story.getsWork || parts > 0 != story.getsWork {
+				t.Errorf("it gets %d calls and %d parts", calls, parts)
+			}
+			c.runReaching(time.Second, c.acceptors)
+			if calls, parts := c.workOf(n); calls == 0 || parts == 0 {
+				t.Errorf("after the cut it gets %d calls and %d parts", calls, parts)
+			}
+		})
 	}
 }

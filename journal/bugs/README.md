@@ -856,3 +856,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-4401](core-4401-a-seat-goes-to-a-lost-disk.md) | An even group gives an absent member's seat to a disk that it lost long ago | open |
 | [core-4402](core-4402-a-first-start-beside-an-emptied-disk.md) | A service's first start waits while every majority includes an emptied disk | open |
 | [core-4403](core-4403-refusals-beside-a-starved-service.md) | Work was refused as too busy beside a SQL service that was short of CPU | open |
+| [core-4301](core-4301-a-replica-in-a-minority-got-work.md) | A replica that reached only a minority got work on which it could never vote | open |
