@@ -48,9 +48,9 @@ It leaves out upgrades, the libraries, pauses, `force` and the rotation of keys,
 | the same | `final-no` | The checker's mistake, [check-4203](bugs/check-4203-a-no-whose-veto-failed.md). |
 | `mysql-replicas` | `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md): its server restarts while an acceptor is away. It is marked. |
 | the same, in the first trial | `lease-ends` | Two leases took 3.03 and 3.49 s, beside a compiler and a sync of 345 ms. That looks like [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md), and is not marked. |
-| `vandal` | `stalls-cost-time` | Nine calls were refused as busy, beside a compiler and other tests. We infer [open-20](bugs/open-20-invented-transactions-shut-others-out.md). It is marked only while an acceptor queues for a processor for over a second in each. |
-| the same, with sixteen at once on busy cores | `locks-freed` | A service voted at the deadline, 0.3 s after an acceptor was killed. The stores were then asked five times in 1.7 s, and the locks lasted 5.02 s. Why those ballots failed is not traced. It is marked as open-20, by inference, up to 7 s and while a process is short of CPU. |
-| `mysql-replicas` | `locks-freed` | After MySQL's restart its threads queued for 12.8 s a second, and the service gave no vote for 3.5 s. An acceptor and two replicas were killed meanwhile, and a lock lasted 5.01 s. It is marked as [record-2201](bugs/record-2201-a-service-is-slow-to-return-after-a-crash.md), up to 7 s and while that server is short of CPU. |
+| `vandal` | `stalls-cost-time` | Nine calls were refused as busy, beside a compiler and other tests. That is [check-4204](bugs/check-4204-late-beside-a-flood-of-lookups.md), which is not traced. It is marked only while an acceptor queues for a processor for over a second in each. |
+| the same, with sixteen at once on busy cores | `locks-freed` | A service voted at the deadline, 0.3 s after an acceptor was killed. The stores were then asked five times in 1.7 s, and the locks lasted 5.02 s. Why those ballots failed is not traced. It is marked as check-4204 too, up to 6 s and while a process is short of CPU. |
+| `mysql-replicas` | `locks-freed` | After MySQL's restart its threads queued for 12.8 s a second, and the service gave no vote for 3.5 s. An acceptor and two replicas were killed meanwhile, and a lock lasted 5.01 s. It is marked as [record-2201](bugs/record-2201-a-service-is-slow-to-return-after-a-crash.md), up to 6 s and while that server is short of CPU. |
 | four at once | `honest-answer` | The fix of [open-43](bugs/open-43-three-misleading-errors.md) gives `ErrInvalid` at a closed client, in place of *unknown*. The audit now takes that as a refusal, once it has told that client to stop. |
 
 ## The unsteady tests

@@ -14,3 +14,5 @@ Such a server makes other things late too. At 510873a7, in `sql-upgrade` (seed 2
 
 **Test.** `TestALeaseEndsInTimeOnAStarvedServer` (`store/mysql`) stops the server as the lease ends, and wants the lock free within a second of its resuming.
 `TestALeaseEndsInTimeOnAServerThatItsOwnWorkHasSwamped` (`keelwrighttest`) has a store that rolls back 50 a second, and is expected to fail.
+
+At its full load, beside a compiler on four cores, `mysql-replicas` (seed 1) had two leases of 3.03 and 3.49 s. That was not traced, and has no mark. The audit's sample then got a third of that load.

@@ -12,5 +12,3 @@ The cost is that on starved acceptors such a recovery is slower, until its clien
 **Why the rest stays.** After a fault, an acceptor sees the same in two histories. In one the service holds those parts, and P4 needs the CPU for them. In the other it has invented them. Two credentials that ask together also look honest.
 
 **Test.** `TestAServicesInventedTransactionsShutOutNobodyElse` (`internal/protocol/hostile`). Its case with an acceptor away is expected to fail.
-
-On starved cores the audit's `vandal` also [kept a lock for 5.02 s](../loose-and-unsteady-checks.md#the-audits-sample), which we count here without a traced cause.

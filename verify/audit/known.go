@@ -25,8 +25,8 @@ var knownBugs = []mark{
 	{"check-4202", regexp.MustCompile(repeatedInAPause), []string{answered, noNeedlessWait}, []string{
 		"pause", "pause-6", "steps-pause", "sql-steps-pause", "pause-operator", "steps-pause-operator",
 	}},
-	{"open-20", regexp.MustCompile(`too busy.*acceptor-\d queued for a processor [\d.]+s a second`), []string{stallsCostTime}, []string{"vandal"}},
-	{"open-20", slightlyLateBeside(`\S+`), []string{locksFreed, answered}, []string{"vandal"}},
+	{"check-4204", regexp.MustCompile(`too busy.*acceptor-\d queued for a processor [\d.]+s a second`), []string{stallsCostTime}, []string{"vandal"}},
+	{"check-4204", slightlyLateBeside(`\S+`), []string{locksFreed, answered}, []string{"vandal"}},
 	{"record-2201", slightlyLateBeside("vessel-server"), []string{locksFreed, answered}, []string{"mysql-replicas"}},
 	{"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended"), []string{answeredTypo}, []string{"groups"}},
 	{"open-24", regexp.MustCompile(inAnOlderSeries), []string{locksFreed, answered, answeredTypo, noFrozenLock, noNeedlessWait}, []string{
@@ -35,9 +35,9 @@ var knownBugs = []mark{
 	{"open-34", regexp.MustCompile("to end, with"), []string{keepsRunning}, []string{"mariadb-shards-kills"}},
 }
 
-// slightlyLateBeside matches a wait of under seven seconds, in which a process's threads queued for over a second in each.
+// slightlyLateBeside matches a wait of under six seconds, in which a process's threads queued for over a second in each.
 func slightlyLateBeside(process string) *regexp.Regexp {
-	return regexp.MustCompile(`the last [56]\.\d+s with a majority.* ` + process + ` queued for a processor [\d.]+s a second`)
+	return regexp.MustCompile(`the last 5\.\d+s with a majority.* ` + process + ` queued for a processor [\d.]+s a second`)
 }
 
 // countedBugs are those that any scenario may meet. The rules count their waits, under these names.
