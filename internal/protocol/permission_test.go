@@ -172,7 +172,13 @@ func TestABackupOfAServiceWithoutTransactionsIsRefused(t *testing.T) {
 
 // A logical dump has the store's latest mark, and none of the parts that it holds.
 func TestALostCommitIsFoundThoughItWasHeldWhenTheMarksRose(t *testing.T) {
+	t.Run("every commit is looked for", func(t *testing.T) { loseAHeldCommit(t, false) })
+	t.Run("the store is private, so none is", func(t *testing.T) { loseAHeldCommit(t, true) })
+}
+
+func loseAHeldCommit(t *testing.T, private bool) {
 	withLoss(t, 1, func(c *contest, data volume, part protocol.Part) *contestant {
+		c.private = private
 		n := c.serveVolume(data, 0)
 		n.marker.held = []protocol.Part{part}
 		c.heal()
