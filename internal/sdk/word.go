@@ -67,13 +67,7 @@ func (p *Participant) offerWord(generation uint64) string {
 		drawn := func(n int) protocol.Epoch {
 			return identity.DrawnMark(p.profile.Cluster, p.host.Services, generation, uint32(n))
 		}
-		n := sort.Search(identity.MaxDrawn, func(n int) bool {
-			has := false
-			if err == nil {
-				has, err = p.hasMark(ctx, drawn(n+1))
-			}
-			return !has
-		})
+		n, err := readDrawn(func(n int) (bool, error) { return p.hasMark(ctx, drawn(n)) })
 		if err != nil {
 			return err
 		} else if n == 0 {
@@ -87,6 +81,21 @@ func (p *Participant) offerWord(generation uint64) string {
 	}
 	p.offers.last = word
 	return fmt.Sprintf("%s=%d", generationVariable, word)
+}
+
+// readDrawn finds the saved digits, or 0, by asking whether they are at least so much. If a replica saves its own in mid-search,
+// the search ends at a round number that nobody drew, and that another service could be given too. So two searches must agree.
+func readDrawn(atLeast func(int) (bool, error)) (found int, err error) {
+	for last := -1; found != last && err == nil; {
+		last, found = found, sort.Search(identity.MaxDrawn, func(n int) bool {
+			has := false
+			if err == nil {
+				has, err = atLeast(n + 1)
+			}
+			return !has
+		})
+	}
+	return found, err
 }
 
 // refuseStore is called in a turn, once the protocol takes no more work. The reason is completed with the word.

@@ -858,3 +858,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-4403](core-4403-refusals-beside-a-starved-service.md) | Work was refused as too busy beside a SQL service that was short of CPU | open |
 | [core-4301](core-4301-a-replica-in-a-minority-got-work.md) | A replica that reached only a minority got work on which it could never vote | open |
 | [check-4204](check-4204-late-beside-a-flood-of-lookups.md) | Beside a client's flood of lookups, other work is refused and a lock is late | open |
+| [record-4301](record-4301-replicas-named-a-round-word.md) | Replicas that were refused together named words that were not random | fixed |
