@@ -687,7 +687,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-1004](lang-1004-a-pools-listener-missed-its-caller.md) | A pool's listener did not see the handler, so a write went to another tenant | fixed |
 | [lang-1007](lang-1007-values-were-read-late.md) | A joined client of `pg` read a query's values late | fixed |
 | [lang-1008](lang-1008-a-generator-reused-its-row.md) | `executemany` wrote a generator's last row every time | fixed |
-| [lang-1009](lang-1009-hooks-ran-with-no-connection.md) | Spring's hooks ran before the outcome when it had no connection to commit | fixed |
+| [lang-1009](lang-1009-hooks-ran-with-no-connection.md) | Spring's hooks ran before the outcome when it had no connection to commit | partly open |
 | [lang-2002](lang-2002-an-object-of-a-lost-try.md) | SQLAlchemy did not save again what a lost try had saved | fixed |
 | [lang-2003](lang-2003-a-mappers-cache-kept-an-abort.md) | Hibernate's shared cache kept an aborted transaction's values | fixed |
 | [lang-2005](lang-2005-an-interceptor-inside-the-boundary.md) | An interceptor after `ServerOptions` was inside the handler's boundary | fixed |
@@ -699,8 +699,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-2105](lang-2105-a-refused-request-lost-its-ticket.md) | A WSGI request that was repeated after a refusal ran as an ordinary one | fixed |
 | [lang-2107](lang-2107-a-reused-key-looked-worth-retrying.md) | A library could not tell a reused key from a lost answer | fixed |
 | [lang-2108](lang-2108-a-unary-method-as-a-stream.md) | A unary gRPC method that was called as a stream always aborted | fixed |
-| [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright was told that nothing was applied | fixed |
-| [limit-7](limit-7-a-task-was-not-waited-for.md) | Python committed half a handler that did not wait for its task | fixed |
+| [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright was told that nothing was applied | partly open |
+| [limit-7](limit-7-a-task-was-not-waited-for.md) | Python committed half a handler that did not wait for its task | partly open |
 | [limit-17](limit-17-a-timeout-on-allof.md) | In Java, a call counted twice if it was sent again after a timeout on `allOf` | fixed |
 | [limit-18](limit-18-join-in-middleware.md) | `Join` in middleware can commit half a handler | a limit |
 | [limit-33](limit-33-a-later-call-finds-its-replica-by-chance.md) | A later joined call finds its replica only by chance | open |

@@ -18,3 +18,5 @@ Everybody who runs began with nothing in both. The first history has a majority,
 **Test.** A story of `TestOneNameHasOneStore`.
 
 **Cost.** That case of guard-3103.
+
+**Left to try.** As for guard-3103, a first start could need every member, or an operator's word.

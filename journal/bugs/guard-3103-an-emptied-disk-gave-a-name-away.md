@@ -20,3 +20,5 @@ B, C and the empty store have the same bytes and get the same messages. In the f
 **Tests.** Two stories of `TestOneNameHasOneStore`, and the planted bug `emptied-disk-offers`.
 
 **Cost.** A service's first start waits while the only majority includes such a disk. Rejoining takes one more round trip and sync.
+
+**Left to try.** A second reader found that the argument holds only if a bare majority must serve a service's first start. That start could need every member, or an operator's word.

@@ -1,6 +1,6 @@
 # lang-1009. Spring's hooks ran before the outcome when it had no connection to commit
 
-**Fixed.** The outside search of the libraries found it. A confirmation was mailed for a booking that aborted.
+**Partly open.** The outside search of the libraries found it. A confirmation was mailed for a booking that aborted.
 
 **Cause.** The only check was in `Connection.commit`, which Spring does not call under `SUPPORTS`, or behind a lazy data source.
 
@@ -11,3 +11,5 @@
 **Test.** `aHookIsNotToldOfACommitThatSpringMakesWithNoConnection`.
 
 **Cost.** Another transaction manager's hooks are refused too.
+
+**Left to try.** A second reader did not agree. The library could begin Spring's synchronization as a scope is entered, so that such hooks land in its own set. That has not been tried.

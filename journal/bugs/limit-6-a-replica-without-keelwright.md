@@ -1,6 +1,6 @@
 # limit-6. A joined call to a replica without Keelwright was told that nothing was applied
 
-**Fixed.** The review of the documents' warnings found it. During a rolling deployment, three tries of one keyed order were each told *aborted*, and left three invoices.
+**Partly open.** The review of the documents' warnings found it. During a rolling deployment, three tries of one keyed order were each told *aborted*, and left three invoices.
 
 **Cause.** A plain server ignores a joined request's headers, and a reply with no receipt was taken for any other failure. After a lock conflict, `Run` itself sent the request again.
 
@@ -10,3 +10,5 @@ The script that first showed the bug sends its order three times whatever it is 
 **Tests.** `plain_server_test.go` (`verify/e2e/middleware`), and the conformance case "a call with no receipt fails its try".
 
 **Cost.** A proxy's own answer, such as 401 or 429, gets the new error too. A try that has lost a conflict waits for its other calls, and is not repeated if one stays unanswered, as after an `AbortSignal` or a Java interrupt.
+
+**Left to try.** A second reader agreed for HTTP. Over gRPC, a private `grpc-encoding` would make a plain server refuse the call, which has not been tried.

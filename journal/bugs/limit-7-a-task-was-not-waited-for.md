@@ -1,6 +1,6 @@
 # limit-7. Python committed half a handler that did not wait for its task
 
-**Fixed.** The review of the documents' warnings found it. Transfers committed with their debit and no credit.
+**Partly open.** The review of the documents' warnings found it. Transfers committed with their debit and no credit.
 
 **Cause.** A scope looked only for requests in progress.
 
@@ -11,3 +11,5 @@
 **Test.** `test_started.py`.
 
 **Cost.** The library gives each event loop a task factory. At the first transaction it also wraps `Thread.start` and `ThreadPoolExecutor.submit`, which it used to leave alone. Background work needs `outside`.
+
+**Left to try.** A second reader agreed for queues and stages. Node could refuse both histories through `async_hooks`, as Python does with tasks, which has not been tried.

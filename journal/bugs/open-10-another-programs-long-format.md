@@ -21,3 +21,5 @@ A longer format than ours always exists, so the rest of ours must be the least t
 **Why no refusal helps.** Take two runs that are the same until a vote. In one, another program then uses a long format for the first time, and the server crashes. XA needs no privilege, so no grant or setting tells the runs apart, and the store could only refuse every MySQL that has a binary log.
 
 **Test.** `TestOtherProgramsLongFormatsLoseNoVoteInACrash`, which is marked as a known bug. `TestACrashLosesNoVoteWhateverNamesOtherTransactionsHave` has an empty name too.
+
+**Left to try.** A second reader found nothing, short of an operator's acceptance of the risk, as for MariaDB.

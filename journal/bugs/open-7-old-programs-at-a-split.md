@@ -5,3 +5,5 @@
 **Why a shard cannot refuse.** The question of such a client has the same bytes as that of `9d016a19`, which goes on to ask the other shards. Both read a reply's success and failure alike, and differ only in a flag that the older one passes over. So any answer that stops the one also fails the other's right `Await`. The `Update` runs before any new code does.
 
 **Test.** `TestAClientFromBeforeShardsIsNotToldThatALostPartWasApplied` (`verify/e2e/shards`), which is expected to fail.
+
+**Left to try.** A second reader agreed for `Update`. For `Await`, a shard could refuse any question without a new flag, which would fail clients of `9d016a19` too.
