@@ -26,6 +26,15 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 | the fixes of overload, ledgers and names | core-3101 to 3106 | 2 | 1 | 3 | 5 |
 | the promises at `3c4ae407` and `c668367d` | record-3301 | 1 | 0 | 0 | 0 |
 | the second fixes of joined work and the outbox | sql-3301 to 3305 | 4 | 0 | 1 | 4 |
+| the core at `11818bf8`, with a record of about 348,000 calls | record-4001 to 4005 | 1 | 2 | 2 | 1 |
+| the clients and connectors at `11818bf8` | lang-4001 to 4006 | 6 | 0 | 0 | 0 |
+| the operator's tools at `11818bf8` | ops-4001 to 4006 | 3 | 0 | 3 | 0 |
+| the fixes of overload, updates and the transport | core-4101 to 4104 | 1 | 1 | 2 | 2 |
+| the fixes of shared outboxes, heirs and standbys | sql-4101 to 4105 | 3 | 1 | 1 | 2 |
+| the fixes of repeated moves, listeners and `status` | ops-4101 to 4104 | 2 | 0 | 2 | 3 |
+| the fixes of old and empty disks | core-4111 | 1 | 0 | 0 | 1 |
+| the fix of open-13, and the outbox's second | core-4301 and 4302 | 1 | 0 | 1 | 2 |
+| the promises at `b66163f6` | record-4301 | 0 | 0 | 1 | 1 |
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
@@ -37,6 +46,12 @@ Leads that nobody has followed:
 - Java may refuse pgjdbc's own pool, and TypeScript an `acquire` listener that sets each client up only once.
 - Another service's overload may turn a keyed conflict into *unknown*.
 - One load of the libraries said once that its events differed, and another (seed 3301) had three calls fail after its faults had ended. Neither recurred or was traced.
+- On starved cores after the fix of open-13, calls failed for 10 to 14 s after PostgreSQL's failover with two groups, and MySQL with replicas of both releases timed out for most of 90 s.
+- A restored shard may say that it is ready although its guard has failed, and the guard passes over the replica role.
+- A shard's backup from a past that was given up may pass unnoticed if its move was later than those that were kept.
+- Events with one key from different shards may have no order, and a neighbour's stuck events may block a move.
+- A dump of a standby that lags may have half a booking, and the guide does not say to dump the primary.
+- `rejoin` may accept a stale profile if its only peer runs `9d016a19`. A second `replace` at the same address may be taken for a repeat of the first.
 - On a starved machine, `verify/e2e/shards` once found a service not connected, and once no majority. Neither was traced.
 
 ## The promises, checked again
@@ -54,7 +69,7 @@ Earlier, on crowded cores, two of the audit's joined scenarios and `mysql-failov
 
 ## Checks that changed
 
-Somebody else read each change to an existing test, apart from the last few: one case of `TestJoinedStatements` that now expects an abort, and how many tests run at once. Most were as strict, and the simulator's and two planted bugs were tightened again after that reading. These remain looser than at `9d016a19`:
+Somebody else read each change to an existing test, apart from how many tests run at once. Most were as strict, and the simulator's and two planted bugs were tightened again after that reading. These remain looser than at `9d016a19`:
 
 - The tests' MariaDB has the end of its redo log put back before a restart, so they no longer meet sql-1001. One marked test still does.
 - The limits on a joined vote's round trips and reads of the catalog allow for limit-5's fix, and the test of built SQL accepts its refusal.
@@ -68,8 +83,17 @@ Readers of the later changes found these, and did not read them all:
 - open-21's test wants *unknown* with its cause, and has no control. That of `pending` has lost its limit of eight seconds.
 - The successor of sql-8's test allows a refused vote. A Python pool with its own `getconn` is now expected to be refused.
 
+A reader of the changes since `11818bf8` found these looser, and justified:
+
+- The audit does not take a *no* for final if its veto failed (check-4203), and takes a closed client's `ErrInvalid` for a refusal.
+- A MySQL part may make up to two more statements (sql-5), and a store may be read once for each commit (open-8).
+- check-10, check-4202 and open-24 are marked in more of the audit's scenarios.
+
+That reader objected to two marks, which passed late locks and answers on starved cores as other bugs. They now have their own ids, check-4204 and record-2201, and end at 6 s. They still cover answers, which the reader did not want.
+The sample that `scripts/test` runs has its databases at a third of their load, after `mysql-replicas` missed two leases for a cause that nobody traced. [The rest](loose-and-unsteady-checks.md) is as strict or stricter.
+
 A queue for one row was also allowed to end in conflicts, after it had failed under load. We undid that, and the test now runs by itself.
-One case of `TestJoinedStatements` failed once for a lock conflict, probably with its own aborted try. It now returns that to `Run`, and nobody else has read that change.
+One case of `TestJoinedStatements` failed once for a lock conflict, probably with its own aborted try. It now returns that to `Run`, which a later reader found justified.
 
 ## Tests that failed on a crowded machine
 
