@@ -6,7 +6,7 @@
 
 **Cause.** A part gets a vote only once a majority has listed it. The acceptor in reach saw a healthy session, and it learns that a replica is slow only from its votes.
 
-**Tried.** A process that hears no majority of a group at two reviews in a row says so in a new field of its post, and that group's acceptors prefer another replica. On real processes, all 300 then committed. But no seed of `TestSeedsWithRivalStores` then had a store lack a commit, which that test requires, and there was no time to mend that.
+**Tried,** in `d3c66e08`. A process that hears no majority of a group at two reviews in a row says so in a new field of its post, and that group's acceptors prefer another replica. On real processes, all 300 then committed. But no seed of `TestSeedsWithRivalStores` then had a store lack a commit, which that test requires, and there was no time to mend that. The new field probably shifts its draws: the next 270 seeds had nine such stores.
 
 `Failing` would not do, since a dispute may pass over a service that is failing, and this one can still say what it has applied.
 
