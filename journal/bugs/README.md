@@ -859,3 +859,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-4301](core-4301-a-replica-in-a-minority-got-work.md) | A replica that reached only a minority got work on which it could never vote | open |
 | [check-4204](check-4204-late-beside-a-flood-of-lookups.md) | Beside a client's flood of lookups, other work is refused and a lock is late | open |
 | [record-4301](record-4301-replicas-named-a-round-word.md) | Replicas that were refused together named words that were not random | fixed |
+| [core-4404](core-4404-a-lock-stayed-beside-a-damaged-log.md) | A lock stayed held beside a damaged log and a member that had never run | open |
