@@ -67,6 +67,8 @@ Somebody else did it again at `3c4ae407` and `c668367d`, with 36,356 calls, 104,
 It did not reach moves and restores in MariaDB and MySQL, real brokers, changes of acceptors, jumping clocks or the promises of security.
 Earlier, on crowded cores, two of the audit's joined scenarios and `mysql-failover` failed, and nobody traced them.
 
+A third check, at `b66163f6`, `befb5cb8` and `39da1da9`, had 66,888 calls and no wrong outcome. It found record-4301, and checked the five seconds only in part.
+
 ## Checks that changed
 
 Somebody else read each change to an existing test, apart from how many tests run at once. Most were as strict, and the simulator's and two planted bugs were tightened again after that reading. These remain looser than at `9d016a19`:
@@ -133,5 +135,19 @@ We repeated that at `4ebf8f70`, on a quiet host. No booking failed.
 So `harborline` takes about 1% more CPU, and the medians of the p99s are 1 and 3 ms higher.
 A set just before it, at `3c4ae407`, waited up to 143 s a run for its host. There `9d016a19`'s `harborline` had p99s of 150 to 570 ms, and failed bookings only in its warm-up, 119,678 of them. The new one failed 28,742, 793 and none, with waits of 143, 132 and 28 s.
 Neither scenario has joined calls or a standby. Each joined call at a SQL store now makes one more write, and with a MariaDB or MySQL standby a part takes up to twice as long.
+
+We did it a third time at `29e2a279`, on a quiet host, after the fixes of open-13, open-8 and overload. No booking failed, and no promise was broken.
+
+| commit | `harborline` p50, ms | p99, ms | CPU, µs a booking | `databases` p50, ms | p99, ms | CPU, µs a booking |
+| --- | --: | --: | --: | --: | --: | --: |
+| `9d016a19` | 10.7 | 19.0 | 802 | 14.0 | 28.1 | 2,361 |
+| `29e2a279` | 12.2 | 21.6 | 812 | 26.2 | 71.8 | 2,487 |
+| `9d016a19` | 10.9 | 18.9 | 816 | 14.0 | 27.7 | 2,368 |
+| `29e2a279` | 11.8 | 21.4 | 805 | 24.6 | 71.9 | 2,496 |
+| `9d016a19` | 9.7 | 16.2 | 812 | 13.0 | 26.1 | 2,421 |
+| `29e2a279` | 10.5 | 19.1 | 818 | 23.6 | 73.2 | 2,525 |
+
+So with PostgreSQL the median wait is 1.8 times what it was, the p99 is 2.6 times, and a booking takes 5% more CPU. With the embedded store the waits are 1 and 3 ms longer.
+The pair that warmed up had p99s of 42 and 35 ms before, and 23 and 112 ms now. Two earlier sets were thrown away, since their host was so busy that both builds failed bookings.
 
 In single runs, a reservation's claim took about 30% more of the server's CPU, and a `Custom` 20%. The shards' triggers and digests, the libraries' guards and the other changes for MariaDB and MySQL have not been timed.
