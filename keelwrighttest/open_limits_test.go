@@ -115,3 +115,21 @@ func TestEveryFailedRepeatOfACommittedKeyGetsItsCommit(t *testing.T) {
 	}
 	repeats.Wait()
 }
+
+// The guide to 9d016a19 had programs repeat a call for as long as its outcome is unknown.
+func TestARetryLoopEndsThoughItsKeyWasUsedForAnotherRequest(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "lang-2107")
+	cluster := keelwrighttest.New(t)
+	cluster.Serve(openVessel(t), "vessel")
+	client := cluster.Client()
+	for _, payload := range []string{"one slot", "two slots"} {
+		err := keelwright.ErrUnknown
+		for tries := 0; errors.Is(err, keelwright.ErrUnknown); tries++ {
+			if tries == 10 {
+				t.Fatalf("the request for %s still says: %v", payload, err)
+			}
+			_, err = client.Exec(t.Context(), []keelwright.Op{{Service: "vessel", Payload: []byte(payload)}}, keelwright.Key("vessel", "order"))
+		}
+	}
+}

@@ -1,13 +1,19 @@
 package agent
 
 import (
+	"bytes"
+	"net/http"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/keelwright/keelwright"
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 func TestCopiesCountTowardsTheBoundOnMemory(t *testing.T) {
@@ -32,5 +38,22 @@ func TestCopiesCountTowardsTheBoundOnMemory(t *testing.T) {
 	<-answered
 	if reply, err := agent.Submit(t.Context(), next); reply.GetAnswer() != pb.Answer_ANSWER_COMMITTED {
 		t.Errorf("once that has been answered: %v, %v", reply, err)
+	}
+}
+
+func TestDecodingARequestStaysWithinTheBoundOnMemory(t *testing.T) {
+	knownbug.MayFail(t, "guard-1007")
+	const requests, ops = 4, 2_000_000
+	url := newRig(t).agent(t) + pb.TransactionServiceBeginProcedure
+	body := bytes.Repeat(must(proto.Marshal(&pb.BeginRequest{Ops: []*pb.Op{{}}})), ops)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	var callers sync.WaitGroup
+	for range requests {
+		callers.Go(func() { must(http.Post(url, "application/proto", bytes.NewReader(body))).Body.Close() })
+	}
+	callers.Wait()
+	if runtime.ReadMemStats(&after); after.HeapSys > before.HeapSys+maxBegunBytes {
+		t.Errorf("%d invalid requests grew the heap by %d MiB", requests, (after.HeapSys-before.HeapSys)>>20)
 	}
 }

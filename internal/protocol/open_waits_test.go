@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/client"
 )
 
 // Each test here shows a wait that breaks the five seconds. Others show that the same waits are safe, and what ends them.
@@ -183,6 +184,24 @@ func TestALieKeepsNoLockOnceTheLiarIsGone(t *testing.T) {
 		vessel.stalled = false
 		if r.run(5 * time.Second); len(r.process("port").store.memory.held) > 0 {
 			t.Error("nobody has lied for five seconds, and port still holds its locks")
+		}
+	})
+}
+
+// The caller is told why there is no outcome, as TestALookupForAServiceThatDoesNotExistDoesNotHang shows.
+func TestALookupForAServiceThatDoesNotExistGetsAnOutcome(t *testing.T) {
+	withOpenBug(t, "open-21", "C is up", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		id := protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, protocol.Submit{}.Nonce, []protocol.Op{{Service: "prot"}})
+		if !isControl {
+			r.down("C")
+		}
+		var told protocol.Outcome
+		r.process("client").machine.(*client.Client).Start(r.now, &client.Call{
+			Submit: protocol.Submit{ID: id}, Done: func(x client.Result) { told = x.Outcome },
+		})
+		if r.run(5 * time.Second); told != protocol.Aborted {
+			t.Errorf("after five seconds the outcome is %v", told)
 		}
 	})
 }

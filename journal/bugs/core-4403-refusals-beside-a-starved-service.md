@@ -1,6 +1,6 @@
 # core-4403. Work was refused as too busy beside a SQL service that was short of CPU
 
-**Open.** The audit's `sql-key-lost-unseen` (seed 753839657) and `sql-zone-lost-6` (655124573) each broke `stalls-cost-time` once, side by side on a crowded machine. There is no other test, and neither scenario is marked.
+**Open.** The audit's `sql-key-lost-unseen` (seed 753839657) and `sql-zone-lost-6` (655124573) each broke `stalls-cost-time` once, side by side on a crowded machine. Neither scenario is marked.
 
 **How it showed.** No answer was wrong, and no lock lasted over 3.5 s beside a majority.
 
@@ -20,3 +20,7 @@ We suspected the participant's window, filled by parts that wait to be shown. Bu
 | `sql-zone-lost-6`, when it failed | 5,114 | 1,102 | 1,374 |
 | at `4da10b0f` | 5,709 | 736 | 1,907 |
 | at `11818bf8` | 4,802 | 1,060 | 1,777 |
+
+**Test.** `TestNoCallIsTurnedAwayFiveSecondsAfterAStall` (`keelwrighttest`) is marked as one that may fail. It has the first scenario's shape: keyed calls that are repeated after *unknown*, at a service with little to spare.
+Its store stalls for five seconds at four fifths of its capacity, and 603 calls that began five to eight seconds later failed. At half its capacity, after four seconds, none did after the third second.
+So there the callers' backlog outlasts the five seconds, and new calls share its refusals. That the audit's two runs had the same cause is not proven.

@@ -10,6 +10,6 @@
 
 The bound is on transactions that wait. It still does not cover a request while that is decoded: the search took an agent to 1,396 MiB with four invalid requests of two million ops each.
 
-**Test.** `TestCopiesCountTowardsTheBoundOnMemory` (`internal/agent`).
+**Test.** `TestCopiesCountTowardsTheBoundOnMemory` (`internal/agent`). `TestDecodingARequestStaysWithinTheBoundOnMemory` beside it shows the rest, and is marked as one that may fail.
 
 **Cost.** None.

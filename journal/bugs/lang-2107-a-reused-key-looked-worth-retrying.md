@@ -6,6 +6,6 @@
 
 **Fix.** The error has `keyReused`. An older program's loop cannot be ended safely, so it must look at that.
 
-**Test.** "another request under a used key", in `client.test.mts`.
+**Test.** "another request under a used key", in `client.test.mts`. `TestARetryLoopEndsThoughItsKeyWasUsedForAnotherRequest` (`keelwrighttest`) has the older loop, and is expected to fail.
 
 **Cost.** None.

@@ -29,5 +29,6 @@ The search's script was adapted to half the cores, clients and rate, and to time
 
 A keyed call could still wait a second each at the gate, for its reservation and for its question. Those now share one second, though each has at least 250 ms (`TestATrysWaitsForRoomShareOneSecond`).
 In one run each, with the cluster on one core, failures that took over 2 s fell from 3,522 to 565, of about 50,000. We take the rest for calls that had been let in, and did not trace them.
+`TestAKeyedCallThatFindsNoRoomFailsWithinTwoSeconds` (`keelwrighttest`) shows such failures, and is marked as one that may fail.
 
 **Cost.** Under overload a keyed call gets *unknown* where it used to get *refused*, much later. A replica takes a sudden burst of at most 1,024 new tries for each service, and the rest wait. If it is the store that is overloaded, the first few seconds of the excess time out before any is shed. No format changed. An earlier client aborts a try that is turned away, as *busy*.

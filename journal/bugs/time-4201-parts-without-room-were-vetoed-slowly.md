@@ -15,4 +15,7 @@ That is inferred from the code, and from a tail of about 200 releases a second.
 
 **Fix.** Those inquiries go to the store at once, as they did when the parts were let in (`keptOut`, in `participant/window.go`).
 
-**Test.** `TestPartsThatFoundNoRoomAreVetoedWithoutWaitingTheirTurn` (`participant`). The run of 18 s was not traced, and has no marked test but open-22's.
+**Test.** `TestPartsThatFoundNoRoomAreVetoedWithoutWaitingTheirTurn` (`participant`). The run of 18 s was not traced.
+
+`TestASaturatedProcessSettlesInTimeAfterABlackout` (`verify/sim`) is expected to fail. Its store does 500 jobs a second, and its locks last 3.3 s with no fault, and over 8 s after a blackout.
+There the store's queue grows from nothing to 3.4 s in the four seconds after the acceptors return, and stays over a second for two more, while almost nothing commits. We take that for the inquiries about what the blackout stranded, which pass no window. No further fix was tried.
