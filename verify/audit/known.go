@@ -26,8 +26,8 @@ var knownBugs = []mark{
 		"pause", "pause-6", "steps-pause", "sql-steps-pause", "pause-operator", "steps-pause-operator",
 	}},
 	{"check-4204", regexp.MustCompile(`too busy.*acceptor-\d queued for a processor [\d.]+s a second`), []string{stallsCostTime}, []string{"vandal"}},
-	{"check-4204", slightlyLateBeside(`\S+`), []string{locksFreed, answered}, []string{"vandal"}},
-	{"record-2201", slightlyLateBeside("vessel-server"), []string{locksFreed, answered}, []string{"mysql-replicas"}},
+	{"check-4204", slightlyLateBeside(`\S+`), []string{locksFreed}, []string{"vandal"}},
+	{"record-2201", slightlyLateBeside("vessel-server"), []string{locksFreed}, []string{"mysql-replicas"}},
 	{"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended"), []string{answeredTypo}, []string{"groups"}},
 	{"open-24", regexp.MustCompile(inAnOlderSeries), []string{locksFreed, answered, answeredTypo, noFrozenLock, noNeedlessWait}, []string{
 		"chaos-and-bad-disks-4", "chaos-and-bad-disks-6", "resumed-4", "resumed-6",
