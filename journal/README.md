@@ -17,6 +17,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [search-postgres](search-postgres.md): A search of the faster PostgreSQL stores and the agent, and the abort that deleted another's row.
 - [search-joined-work](search-joined-work.md): A search of joined work in Go and the SQL stores, and the six wrong answers that it found.
 - [calls-with-no-receipt](calls-with-no-receipt.md): What a caller is told when a server without Keelwright may have run its request.
+- [unawaited-work](unawaited-work.md): Why Node and Java cannot refuse every promise or stage that a handler leaves behind.
 - [lost-context](lost-context.md): Why the lent pool refuses code that cannot say whose it is, in Python and Node.
 - [real-session](real-session.md): Joined SQL runs on the real PostgreSQL session, and the store asks the server what happened.
 - [lending-a-connection](lending-a-connection.md): A library lends the agent a connection, in place of the proxy.

@@ -5,11 +5,12 @@
 **Cause.** A scope looked only for requests in progress.
 
 **Fix.** It fails if a task or an executor's job that it has started is unfinished. A thread counts only if it holds the handle, since libraries start workers on first use.
+In Node a scope ends one turn of the event loop after its function, and fails if its handle is used in that time.
 
-**What cannot be fixed.** Two handlers each write a debit, leave a callback that waits for a timer, and return. One callback will write the credit, and the other will only log, as does the loser of a `Promise.race`. Until it runs they are the same, and the second must commit by then. So it is with a promise in Node, a stage in Java that has yet to be submitted, and an application's own queue. The late work gets an error. The tests that end in "is not missing from a commit" are marked.
+**What cannot be fixed.** Two handlers each write a debit, leave a callback that waits for a timer, and return. One callback will write the credit, and the other will only log, as does the loser of a `Promise.race`. Until it runs they are the same, and the second must commit by then. So it is with a promise in Node that waits for a timer or a socket, a stage in Java that has yet to be submitted, a callback in Python, and an application's own queue. The late work gets an error. The tests that end in "is not missing from a commit" are marked.
 
-**Test.** `test_started.py`.
+**Test.** `test_started.py`, and "a promise that was not waited for, and needs nothing from outside, aborts the try" in `join.test.mts`.
 
-**Cost.** The library gives each event loop a task factory. At the first transaction it also wraps `Thread.start` and `ThreadPoolExecutor.submit`, which it used to leave alone. Background work needs `outside`.
+**Cost.** The library gives each event loop a task factory. At the first transaction it also wraps `Thread.start` and `ThreadPoolExecutor.submit`, which it used to leave alone. Background work needs `outside`. In Node each handler takes one more turn of the event loop.
 
-**Left to try.** A second reader agreed for queues and stages. Node could refuse both histories through `async_hooks`, as Python does with tasks, which has not been tried.
+**What failed.** To refuse both histories, by Node's hooks for promises or by Java's unused executors, aborted programs that follow the documents, such as any that uses Prisma. So did waiting for them. [The design](../unawaited-work.md) has the trials.

@@ -10,7 +10,7 @@ import express from "express";
 import fastify from "fastify";
 import { by, Conflict, Decline, type Handle, Keelwright, ordinary } from "keelwright";
 
-import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf } from "./harness.mjs";
+import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf, plainly } from "./harness.mjs";
 
 const post = { method: "POST" };
 const app = () => express().set("env", "test");
@@ -159,6 +159,31 @@ test("a conflict is tried again though another call was under way", async (t) =>
     await once(events, "arrived");
     await Promise.all([slow, call(tx, `${url}/lose`).then(() => Promise.reject(new Error("status 500")))])
       .finally(() => setImmediate(() => events.emit("returned")));
+  }, ["a"]);
+});
+
+test("a promise that was not waited for, and needs nothing from outside, aborts the try", async (t) => {
+  const validate = async (depth: number): Promise<void> => void (depth > 0 && (await validate(depth - 1)));
+  const transfer = (waits: boolean) => async (_: unknown, tx: Handle) => {
+    await tx.db.query(insert, ["debit"]);
+    const credit = validate(50).then(() => tx.db.query(insert, ["credit"])).catch(() => {});
+    if (waits) await credit;
+    return new Response("");
+  };
+  for (const waits of [false, true]) {
+    const url = await listen(t, billing.join(transfer(waits)));
+    for (const code of [(tx: Handle) => transfer(waits)(undefined, tx), (tx: Handle) => call(tx, url)]) {
+      assert.deepEqual([await outcomeOf(code), await notes()], waits ? ["committed", ["credit", "debit"]] : ["aborted", []]);
+      await plainly("DELETE FROM notes");
+    }
+  }
+});
+
+test("a promise that is left pending, and does not use its handle, aborts nothing", async () => {
+  await checkJoined(async (tx) => {
+    const events = new EventEmitter();
+    void once(events, "flushed").then(() => {});
+    await Promise.race([tx.db.query(insert, ["a"]), once(events, "timeout").then(() => Promise.reject(new Error("too slow")))]);
   }, ["a"]);
 });
 
