@@ -37,6 +37,24 @@ class Started(Case):
         asyncio.run(main())
         self.assertEqual(notes(), [])
 
+    @unittest.expectedFailure  # known bug limit-7
+    def test_a_callback_that_was_not_waited_for_is_not_missing_from_a_commit(self) -> None:
+        async def main() -> None:
+            async def transfer(tx: keelwright.aio.Transaction) -> None:
+                await app.write(tx, "debit")
+                quote.add_done_callback(lambda _: tasks.append(asyncio.create_task(app.write(tx, "credit"))))
+
+            quote, tasks = asyncio.Future[None](), list[asyncio.Task[None]]()
+            async with async_process() as app:
+                with suppress(AbortedError):
+                    await app.kw.run(transfer, read_your_writes=True)
+                quote.set_result(None)
+                await asyncio.sleep(0)
+                await asyncio.gather(*tasks, return_exceptions=True)
+
+        asyncio.run(main())
+        self.assertIn(sorted(notes()), ([], ["credit", "debit"]))
+
     def test_a_task_that_is_awaited_or_cancelled_or_outside_aborts_nothing(self) -> None:
         async def main() -> None:
             async def endless() -> AsyncIterator[None]:
