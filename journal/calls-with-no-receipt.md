@@ -16,6 +16,19 @@ That would stop the write itself, so it was the first choice. Each form was reas
 | a body that is withheld or encoded | A handler need not read its body. |
 | a probe first | A balancer may send the call to another replica. |
 
+### A private encoding in gRPC
+
+This was a throwaway trial, with gRPC 1.86 and each server in a process of its own. The caller registered a compressor named `keelwright` that changes nothing, and sent a unary call with it. The results were the same directly and through HAProxy 2.6; nginx was not tried.
+
+| server | result |
+| --- | --- |
+| plain | `Unimplemented`, "Decompressor is not installed", before any handler |
+| with `kwgrpc.ServerOptions` of `9d016a19` | the same code, text, headers and trailers, since gRPC refuses before any interceptor |
+| plain, in a process that has registered the compressor | runs the handler |
+
+A caller that then sends the call plainly has the first server run it. One that does not fails every joined call of a replica of `9d016a19`, during an upgrade and after a rollback. It cannot remember which kind an address has, since a balancer has both behind one.
+And gRPC's compressors belong to the process, so any program that imported `kwgrpc` for its own calls would be the third kind. It was not kept.
+
 ## What the caller is told
 
 So the error says what is known, and `Run` never repeats such a try.

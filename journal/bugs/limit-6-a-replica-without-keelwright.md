@@ -7,8 +7,8 @@
 **Fix.** Such a try is never repeated. If a server answered, the error is `ErrEscaped`. If none did, the abort names the service in `Unanswered`. The first write still happens, and [the design](../calls-with-no-receipt.md) says why no form of request prevents that.
 The script that first showed the bug sends its order three times whatever it is told. A copy that tries again only after an abort sends it once.
 
-**Tests.** `plain_server_test.go` (`verify/e2e/middleware`), and the conformance case "a call with no receipt fails its try".
+**Tests.** `plain_server_test.go` (`verify/e2e/middleware`), and the conformance case "a call with no receipt fails its try". `TestAServerWithoutKeelwrightKeepsNoWorkOfATryThatDidNotCommit` is marked, for the first write.
 
 **Cost.** A proxy's own answer, such as 401 or 429, gets the new error too. A try that has lost a conflict waits for its other calls, and is not repeated if one stays unanswered, as after an `AbortSignal` or a Java interrupt.
 
-**Left to try.** A second reader agreed for HTTP. Over gRPC, a private `grpc-encoding` would make a plain server refuse the call, which has not been tried.
+**What failed.** A second reader agreed for HTTP. Over gRPC, a private `grpc-encoding` made a plain server refuse the call, but a server of `9d016a19` refused it in the same words, so it cannot pass a rolling upgrade. [The design](../calls-with-no-receipt.md#a-private-encoding-in-grpc) has the trial.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/middleware/kwgrpc"
 )
 
@@ -55,6 +56,20 @@ func TestACallThatAServerWithoutKeelwrightRanIsReportedAndNotRepeated(t *testing
 		}
 		w.want(yard, "")
 	})
+}
+
+// The test above is the control: it shows that the replica is reached.
+func TestAServerWithoutKeelwrightKeepsNoWorkOfATryThatDidNotCommit(t *testing.T) {
+	for _, p := range []protocol{httpProtocol, grpcProtocol("unary", false)} {
+		t.Run(p.name, func(t *testing.T) {
+			knownbug.Fails(t, "limit-6")
+			w := newWorld(t, p)
+			older, ran := w.withoutKeelwright(func(context.Context) {})
+			if err := w.run(func(ctx context.Context) error { return older(ctx, "a") }); err != nil && ran.Load() > 0 {
+				t.Errorf("the replica ran the request, and Run returned: %v", err)
+			}
+		})
+	}
 }
 
 func TestACallWhoseAnswerIsLostIsReportedAndNotRepeated(t *testing.T) {
