@@ -6,4 +6,5 @@
 
 **Test.** `TestAClientFromBeforeShardsIsNotToldThatALostPartWasApplied` (`verify/e2e/shards`), which is expected to fail.
 
-**Left to try.** A second reader agreed for `Update`. For `Await`, a shard could refuse any question without a new flag, which would fail clients of `9d016a19` too.
+**What failed.** A second reader agreed for `Update`. For `Await`, a throwaway trial had a first shard refuse each question that a later call asks. No lost part was then confirmed, but neither was any other: the test's control failed, and so did a correct `Await` in `TestAFormerOwnerConfirmsOnlyWhatCannotHaveBeenLostWithItsHeir`.
+A new flag would spare today's clients. Those of `9d016a19` send none, so every `Await` of theirs at a split service would fail during an upgrade.

@@ -30,6 +30,18 @@ func compile(t *testing.T, source, version string) build {
 	return build(dir)
 }
 
+// oldAndCurrent compiles the release and the working tree. The process that runs a marked test again takes its parent's.
+func oldAndCurrent(t *testing.T) (old, current build) {
+	const variable = "KEELWRIGHT_TEST_UPGRADE_BUILDS"
+	if both := filepath.SplitList(os.Getenv(variable)); len(both) == 2 {
+		return build(both[0]), build(both[1])
+	}
+	old, current = compile(t, checkOut(t, released, appPackage), "old"), compile(t, root, "current")
+	must(t, os.Setenv(variable, string(old)+string(filepath.ListSeparator)+string(current)))
+	t.Cleanup(func() { os.Unsetenv(variable) })
+	return old, current
+}
+
 // checkOut returns a copy of a commit's source, to which it adds a package of the working tree.
 func checkOut(t *testing.T, commit, addition string) string {
 	if exec.Command("git", "cat-file", "-e", commit+"^{tree}").Run() != nil {

@@ -43,11 +43,16 @@ type fleet struct {
 
 // newFleet starts the databases, which are empty.
 func newFleet(t *testing.T) *fleet {
+	return newFleetWith(t, map[localdb.Kind][]string{localdb.Postgres: {"postgres", "reserve", "agent"}, localdb.MariaDB: {"mariadb"}})
+}
+
+// newFleetWith is newFleet for only some services' databases.
+func newFleetWith(t *testing.T, databases map[localdb.Kind][]string) *fleet {
 	dir, err := os.MkdirTemp("", "keelwright-upgrade-") // short enough for a socket, and kept if the test fails
 	must(t, err)
 	f := &fleet{T: t, Folder: provision.Folder(dir + "/cluster"), databases: map[string]*sql.DB{}, processes: map[string]*subprocess.Process{}}
 	f.places, f.servers = map[string]string{"embedded": dir + "/embedded"}, map[string]localdb.Address{}
-	for kind, services := range map[localdb.Kind][]string{localdb.Postgres: {"postgres", "reserve", "agent"}, localdb.MariaDB: {"mariadb"}} {
+	for kind, services := range databases {
 		server, err := localdb.New(kind)
 		must(t, err)
 		t.Cleanup(func() { server.CloseOrKeep(t.Failed()) })
@@ -122,7 +127,12 @@ func (f *fleet) start(name string, b build, stalls bool) {
 // await fails the test unless a check comes to pass, and at once if a process ends meanwhile.
 func (f *fleet) await(what string, check func(context.Context) error) {
 	f.Helper()
-	ctx, cancel := context.WithTimeout(f.Context(), patience)
+	f.awaitWithin(patience, what, check)
+}
+
+func (f *fleet) awaitWithin(limit time.Duration, what string, check func(context.Context) error) {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), limit)
 	defer cancel()
 	for err := check(ctx); err != nil; err = check(ctx) {
 		for name, p := range f.processes {

@@ -24,11 +24,12 @@ var (
 
 func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	old, current := compile(t, checkOut(t, released, appPackage), "old"), compile(t, root, "current")
+	old, current := oldAndCurrent(t)
 	t.Run("an old replica replaces no held row", func(t *testing.T) {
 		t.Parallel()
 		checkGuard(t, old, current)
 	})
+	checkStragglers(t, old, current)
 	upgradeInBothOrders(t, old, current, (*book).refuseSix)
 }
 
