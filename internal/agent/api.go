@@ -27,7 +27,7 @@ const (
 // [Listen]. When ctx ends it gives the calls in progress a few seconds, and returns nil.
 func ServeAPI(ctx context.Context, ln net.Listener, client *keelwright.Client, logger *slog.Logger) error {
 	mux := http.NewServeMux()
-	mux.Handle(pb.NewTransactionServiceHandler(newTransactions(client), connect.WithReadMaxBytes(maxRequestBytes), withStrictJSON))
+	mux.Handle(pb.NewTransactionServiceHandler(newTransactions(client), connect.WithReadMaxBytes(maxRequestBytes), withCodecs))
 	server := &http.Server{
 		Handler:           refuseBrowsers(limitCalls(mux)),
 		Protocols:         new(http.Protocols),

@@ -13,7 +13,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
-	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 func TestCopiesCountTowardsTheBoundOnMemory(t *testing.T) {
@@ -42,7 +41,6 @@ func TestCopiesCountTowardsTheBoundOnMemory(t *testing.T) {
 }
 
 func TestDecodingARequestStaysWithinTheBoundOnMemory(t *testing.T) {
-	knownbug.MayFail(t, "guard-1007")
 	const requests, ops = 4, 2_000_000
 	url := newRig(t).agent(t) + pb.TransactionServiceBeginProcedure
 	body := bytes.Repeat(must(proto.Marshal(&pb.BeginRequest{Ops: []*pb.Op{{}}})), ops)
