@@ -139,17 +139,21 @@ func (w *world) lagAndFailOver() fault {
 		if !w.chaos || restores != w.counters[storesRestored] || slices.ContainsFunc(s.processes, func(p *process) bool { return p.spared }) {
 			return
 		}
-		w.logf("FAULT %v fails over to a standby that lags", s.services)
-		w.count(storesRestored)
-		s.synced += len(s.unsynced) // for the syncs that are under way
-		s.goBackTo(standby)
-		for _, p := range s.replicas {
-			if p.up() {
-				p.machine.FailedOver()
-			}
-		}
+		s.failOverTo(standby)
 	})
 	return fault{name: "warning"}
+}
+
+func (s *store) failOverTo(standby backup) {
+	s.w.logf("FAULT %v fails over to a standby that lags", s.services)
+	s.w.count(storesRestored)
+	s.synced += len(s.unsynced) // for the syncs that are under way
+	s.goBackTo(standby)
+	for _, p := range s.replicas {
+		if p.up() {
+			p.machine.FailedOver()
+		}
+	}
 }
 
 // mayHaveLost reports whether a store has been restored since a transaction was known.
