@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
@@ -221,32 +220,27 @@ func TestAReplicaThatCannotShowItsPartsIsTheLastToGetWork(t *testing.T) {
 		"it reaches a minority of another group":  {cut: []int{4, 5}, getsWork: true},
 		"it reaches a minority, and has no other": {cut: []int{1, 2}, alone: true, getsWork: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			if !story.getsWork {
-				knownbug.Fails(t, "core-4301")
-			}
-			c, data := newContest(1, 2), volume{}
-			c.voteDeadline = time.Second / 2
-			c.restart(c.acceptors[0])
-			n, other := c.serveVolume(data, 0), c.serveVolume(data, 0)
-			c.runReaching(5*time.Second, c.acceptors)
-			c.hand(n, c.acceptors[0], protocol.Introduce{Replica: 1})
-			if c.hand(other, c.acceptors[0], protocol.Introduce{Replica: 2}); story.alone {
-				c.remove(other)
-			}
-			inReach := slices.Clone(c.acceptors)
-			for _, i := range slices.Backward(story.cut) {
-				inReach = slices.Delete(inReach, i, i+1)
-				c.cut(c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends == [2]*contestant{n, c.acceptors[i]} })])
-			}
-			c.runReaching(2*time.Second, inReach)
-			if calls, parts := c.workOf(n); calls > 0 != story.getsWork || parts > 0 != story.getsWork {
-				t.Errorf("it gets %d calls and %d parts", calls, parts)
-			}
-			c.runReaching(time.Second, c.acceptors)
-			if calls, parts := c.workOf(n); calls == 0 || parts == 0 {
-				t.Errorf("after the cut it gets %d calls and %d parts", calls, parts)
-			}
-		})
+		c, data := newContest(1, 2), volume{}
+		c.voteDeadline = time.Second / 2
+		c.restart(c.acceptors[0])
+		n, other := c.serveVolume(data, 0), c.serveVolume(data, 0)
+		c.runReaching(5*time.Second, c.acceptors)
+		c.hand(n, c.acceptors[0], protocol.Introduce{Replica: 1})
+		if c.hand(other, c.acceptors[0], protocol.Introduce{Replica: 2}); story.alone {
+			c.remove(other)
+		}
+		inReach := slices.Clone(c.acceptors)
+		for _, i := range slices.Backward(story.cut) {
+			inReach = slices.Delete(inReach, i, i+1)
+			c.cut(c.links[slices.IndexFunc(c.links, func(l *contestLink) bool { return l.ends == [2]*contestant{n, c.acceptors[i]} })])
+		}
+		c.runReaching(2*time.Second, inReach)
+		if calls, parts := c.workOf(n); calls > 0 != story.getsWork || parts > 0 != story.getsWork {
+			t.Errorf("%s: it gets %d calls and %d parts", name, calls, parts)
+		}
+		c.runReaching(time.Second, c.acceptors)
+		if calls, parts := c.workOf(n); calls == 0 || parts == 0 {
+			t.Errorf("%s: after the cut it gets %d calls and %d parts", name, calls, parts)
+		}
 	}
 }

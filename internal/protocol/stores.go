@@ -92,6 +92,9 @@ type (
 		// These differ for each acceptor. An earlier release leaves them 0.
 		Check  uint32 // rises whenever it wants [Commits]
 		Covers uint64 // it had been told this position before it raised its mark
+
+		// It reaches too few of this group to [Show] a part. Unlike one that is failing, it can still say what it has applied.
+		InMinority bool
 	}
 
 	// Board has the marks of a participant's services, and is sent again whenever they change.

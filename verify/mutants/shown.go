@@ -17,6 +17,9 @@ var shownBugs = []bug{
 	{"shown-to-one", "One acceptor's list is enough for a vote.", []edit{
 		{protocol, "sh.by.Count() < quorum.Majority(p.SizeOf(sh.group))", "sh.by.Count() < quorum.Majority(1)"},
 	}},
+	{"minority-replica-gets-work", "A replica that reaches only a minority is given work, though another could vote.", []edit{
+		{protocol, " || s.post.InMinority", ""},
+	}},
 	{"superseded-process-shows", "An acceptor lists a part for a process whose successor has had its list.", []edit{
 		{protocol, "!s.mayVote() || !s.has(m.Service) || s.account.shows", "!s.has(m.Service) || s.account.shows"},
 		{protocol, " || m.Board < max(s.newcomerIn, 1) {", " || s.mayVote() && m.Board < max(s.newcomerIn, 1) {"},

@@ -75,7 +75,7 @@ func (svc *service) anyReplica(now protocol.Time, affinity uint16) (best *sessio
 		if !s.suspect {
 			score |= 1 << 63
 		}
-		if !s.failing {
+		if !s.unfit() {
 			score |= 1 << 62
 		}
 		if best == nil || score > highest {

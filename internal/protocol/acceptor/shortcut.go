@@ -23,7 +23,7 @@ func (ps *peers) publishShortcuts(changed *session) {
 	}
 	for _, name := range changed.Services {
 		var sc *Shortcut
-		unwell := func(s *session) bool { return s.suspect || s.leaving || s.aside || s.failing }
+		unwell := func(s *session) bool { return s.suspect || s.leaving || s.aside || s.unfit() }
 		if all := ps.services[name].sessions; len(all) > 0 && len(all) <= maxShortcutReplicas && !slices.ContainsFunc(all, unwell) {
 			sc = new(Shortcut)
 			for _, s := range all {
