@@ -55,22 +55,33 @@ To the true group that is the same as two late prepares of a transaction that no
 **The last rule is what is left to try.** A floor cannot be its fence, since a store that has one forgets what it applied, and no list has been chosen yet. It takes a new record in every store, users' own too, a new message, and an operator's way past a service that is gone for good.
 The model has no restored store, which would lose its fence.
 
-## Two simpler attempts
+## Wait for every service before a presumed abort
 
-**Wait for every service before a presumed abort,** as after a blackout. It was built and not kept. After one plain replacement, a service that is down then keeps the others' locks, and eleven stories fail, most in their set-up. The old pair could still tell a client *committed*.
+That is the rule after a blackout. It was built and not kept. After one plain replacement, a service that is down then keeps the others' locks, and eleven stories fail, most in their set-up. The old pair could still tell a client *committed*.
 
-**Doubt a member that has been away.** Step 4 overlooks that B and C need a new session, which shows both that time has passed. So a member can refuse a commit in ballot 0 from one whose session is younger than the series, until it has heard from a majority without that one. The commit then goes by the services, where the veto shows.
+## Doubt a member that has been away
+
+This one is kept. Step 4 overlooks that B and C need a new session, which shows both that time has passed. So a member can refuse a commit in ballot 0 from one whose session is younger than the series, until it has heard from a majority without that one. The commit then goes by the services, where the veto shows.
 It must also refuse its own repeat of such a commit, which the first version missed. A bare majority opens a new series after it has lost touch, so that new work pays nothing.
 
-That takes about 50 lines and no format, and is in the history as "acceptor: take no stray commit from a member that has been away". The first row's story then has one outcome, and 300 seeds of the simulator pass.
-It was undone because seed 83 of `TestRandomSchedules/a_lying_service` kept a lock, and there was no time to trace that or to model the rule. **Try this again before the fence.** It cannot help two machines that were frozen at the same moment, with their session.
+That takes about 50 lines and no format (`mayBeStray`, in `acceptor/quorum.go`). The first row's story then has one outcome.
+
+It was undone once, because seed 83 of `TestRandomSchedules/a_lying_service` kept a lock. The trace shows [core-83](bugs/core-83-a-false-dispute-keeps-locks.md), and no refusal by this rule: every acceptor restarted before any had a record, the abort was presumed, and the liar then said that it had applied its part.
+The rule had only moved the schedule. The version that is kept moves it again, so the seed passes unchanged, and any later change may meet core-83 in the same way.
+
+That version also mends three gaps. The first ignored a request to gather votes, and now the check is made when the commit is accepted, since a snapshot can be from between the two. A peer vouches only once its `Hello` has come, and shows no further replacement. And the doubt outlasts the session that raised it.
+
+`verify/model/disputes/reunion.go` has one outcome with the rule, and two without either half of it. It also shows the two ways that remain: both machines were frozen with their session, or the snapshot gets its last vote before it meets any member.
+
+**Cost.** When the members of a bare majority lose touch and meet again, the transactions that were under way go through a higher ballot, and so wait for a service that is down. The same goes for any that was saved with an earlier id.
+Each such meeting opens a series, which stays open until the absent member returns. A coordinator opens none if it is of an earlier release, or if only its peers are cut off from each other, and its commits then take the higher ballot until that ends. A group that is whole pays only until it next hears from a third member.
 
 ## What follows
 
-The guarantees state it once: a replaced machine counts as one of the F bad disks until it is destroyed. The defences that exist stay, since they cover the likeliest histories beyond that, such as the old machine with one empty disk. No more are added.
+The guarantees state it once: a replaced machine counts as one of the F bad disks until it is destroyed. The defences that exist stay, since they cover the likeliest histories beyond that, such as the old machine with one empty disk.
 
 If the new disk abstained in older series, the old machine would be merely a slow member. But two of three could then never close those epochs, and their locks would wait for dead services.
 [An even group](even-groups.md) can afford that rule.
 
-**Tests** (`internal/protocol`). `TestAReplacedMachineAloneCannotChooseAStrayCommit` is at the limit. `TestAResumedAcceptorAndAReplacedMachineAreBeyondTheLimit` and `TestAReplacedMachineAndTwoBadDisksAreBeyondTheLimit` are the first two
-rows. Each demands one outcome once the old machine is destroyed, and with the other disk less bad, and shows the split otherwise. The third row is in `verify/model/disputes`.
+**Tests** (`internal/protocol`). `TestAReplacedMachineAloneCannotChooseAStrayCommit` is at the limit. `TestAResumedAcceptorAndAReplacedMachineCannotChooseAStrayCommit` is the first row, and `TestAResumedAcceptorGathersNoStrayCommit` has what is left of it. `TestABareMajorityCommitsInBallotZeroAfterLosingTouch` bounds the cost, and three bugs are planted.
+`TestAReplacedMachineAndTwoBadDisksAreBeyondTheLimit` is the second row. It demands one outcome once the old machine is destroyed, and with the other disk less bad, and shows the split otherwise. The third row is in `verify/model/disputes`.

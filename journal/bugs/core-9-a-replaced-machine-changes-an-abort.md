@@ -1,6 +1,6 @@
 # core-9. A replaced machine that returns changes an abort
 
-**Open.** In odd groups, what remains takes more than F bad disks. One of its three histories is beyond every design, and the other two are a trade-off. [The argument](../a-replaced-machine-is-a-bad-disk.md) has the tests that now show the limit, and [an attempt that failed](../a-replaced-machine-is-a-bad-disk.md#an-attempt-to-keep-the-group-from-aborting). [A later one](../a-replaced-machine-is-a-bad-disk.md#two-simpler-attempts) mends the story of the snapshot, and is unfinished. [Even groups](../even-groups.md) do not have it. What follows is the history before that.
+**Partly open.** In odd groups, what remains takes more than F bad disks. One of its three histories is beyond every design, and the other two are a trade-off. [The argument](../a-replaced-machine-is-a-bad-disk.md) has the tests that now show the limit, and [an attempt that failed](../a-replaced-machine-is-a-bad-disk.md#an-attempt-to-keep-the-group-from-aborting). [A later one](../a-replaced-machine-is-a-bad-disk.md#doubt-a-member-that-has-been-away) is kept, and mends the story of the snapshot unless the two act before they meet again. [Even groups](../even-groups.md) do not have it. What follows is the history before that.
 
 **How it showed.** The old machine met only a member that had lost its directory. The client had been told *aborted*, and both services applied their parts.
 
@@ -43,12 +43,12 @@ A store that works through a backlog one call at a time takes up to a third long
 
 Somebody else has tried to break the look, with slow stores, two parts in one store, and a third ballot in the model. They found no split, but [core-180](core-180-a-repeated-abort-undid-the-look.md) and core-181.
 
-**What is open.** In each test that is named here, the case "there is one outcome even so" is expected to fail.
+**What is open.** Each test that is named here has a case that is expected to fail.
 
 - In the fourth way, if both groups reach a service at the same moment. One replica may then accept the commit just after another has looked in the register, or a late `Prepare` may have a part in hand before the abort comes, which is not looked at.
   Only the model and schedules of the participant alone show this. To shut it out the look would have to be a promise that cannot be outbid, which is rejected below.
-- A member that is resumed from a snapshot of its memory takes the old machine's stray commit in ballot 0: `TestAResumedAcceptorAndAReplacedMachineAreBeyondTheLimit`.
-  Those two are exactly as in a healthy commit with a late message, so only asking the services a second time, in every commit, could prevent it.
+- A member that is resumed from a snapshot of its memory accepts the stray commit before it has a new session with the old machine: `TestAResumedAcceptorGathersNoStrayCommit`.
+  It is then exactly as in a healthy commit with a late vote, so only asking the services a second time, in every commit, could prevent it.
 
 It remains too if the old machine meets both other members, and neither's disk knows of the replacement: `TestAReplacedMachineAndTwoBadDisksAreBeyondTheLimit`.
 They are then a whole group that has the commit, and the holder has nothing to set against its word.

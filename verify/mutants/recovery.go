@@ -193,6 +193,15 @@ var recoveryBugs = []bug{
 	{"old-disk-takes-a-stray-commit", "A restarted member takes a commit in ballot 0 before it has heard from every other.", []edit{
 		{protocol, "return !ps.runningSince(s) && slices", "return false && slices"},
 	}},
+	{"snapshot-takes-a-stray-commit", "A member takes a commit in ballot 0 from one that has been away, on no majority's word.", []edit{
+		{protocol, "if !ps.returnedSince(i, s) {", "if true {"},
+	}},
+	{"snapshot-gathers-a-stray-commit", "A member gathers a commit beside one that has been away, on no majority's word.", []edit{
+		{protocol, "if verdict == paxos.Accept && votes.Outcome()", "if false && votes.Outcome()"},
+	}},
+	{"returned-member-keeps-its-series", "A bare majority that has lost touch goes on minting where ballot 0 is refused.", []edit{
+		{protocol, "if unvouched && mt.peers", "if false && unvouched && mt.peers"},
+	}},
 	{"refusal-from-the-unrestarted-is-ignored", "A leader repeats its commit in ballot 0 to a member that refuses, if its series names that incarnation.", []edit{
 		{protocol, "c.refusedBy.Add(from)", "c.refusedBy |= 1 << from &^ ld.peers.tallyOf(1<<from, c.epoch.series).Unrestarted()"},
 	}},

@@ -37,6 +37,7 @@ type member struct {
 	catalog catalog
 
 	heardAt      protocol.Time // when it last sent us anything
+	metAt        protocol.Time // when our latest session with it began
 	workedAt     protocol.Time // when its disk was last not known to hang
 	answeredAt   protocol.Time // when it last answered one of our phases
 	lag          protocol.Time // how long that answer took

@@ -89,6 +89,24 @@ func TestAReplacedMachineSplitsNoPresumedAbort(t *testing.T) {
 	}
 }
 
+func TestAReplacedMachineAndASnapshotThatMeetAgainChooseNoStrayCommit(t *testing.T) {
+	if r := (Reunion{}).Explore(); r.Violation != "" {
+		t.Errorf("%+v", r)
+	}
+	for without, m := range map[string]Reunion{
+		"a member refuses the commit of one that has been away": {TakesTheOthers: true},
+		"and its own repeat of that":                            {TakesItsOwn: true},
+		"their session ends, which the product cannot see to":   {FrozenTogether: true},
+		"they meet before a vote comes, which it cannot ensure": {VotesComeFirst: true},
+	} {
+		r := m.Explore()
+		if r.Violation != Split {
+			t.Errorf("without the rule that %s: %+v", without, r)
+		}
+		t.Logf("without the rule that %s: %s", without, strings.Join(r.Trace, "; "))
+	}
+}
+
 // See core-9. No store has such a fence yet.
 func TestOnlyAFenceInEveryStoreWouldOutlastAReplacedMachineAndASnapshot(t *testing.T) {
 	for m, want := range map[Resumption]string{
