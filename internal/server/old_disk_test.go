@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/storage/wal"
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
@@ -31,52 +35,86 @@ func (g *group) serve(store keelwright.Store) (stop func()) {
 // Damage to a log's last batch looks like a torn write, so the acceptor takes its disk to be whole.
 func TestAFlippedBitInTheLastBatchUndoesNoCommit(t *testing.T) {
 	t.Parallel()
-	flipABitInTheLastBatch(t)
+	flipABitInACommit(t, true)(patience)
 }
 
-func TestAFlippedBitInTheLastBatchKeepsNoLock(t *testing.T) {
+// Damage to an earlier batch is noticed, and the log is set aside. Only the member that is down then knows the service's store.
+func TestAFlippedBitInAnEarlierBatchUndoesNoCommit(t *testing.T) {
 	t.Parallel()
-	knownbug.MayFail(t, "core-4404")
-	if !flipABitInTheLastBatch(t) {
-		t.Errorf("the lock was still held after %v", patience)
-	}
+	flipABitInACommit(t, false)(patience, 0)
 }
 
-func flipABitInTheLastBatch(t *testing.T) (released bool) {
+func TestAFlippedBitInAnEarlierBatchKeepsNoLock(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "core-4404")
+	flipABitInACommit(t, false)(settleLimit)
+}
+
+// flipABitInACommit has members 0 and 1 save a commit that the service cannot apply, and damages its record at member 1.
+// Then that one runs again, beside member 2, which never has. The function that it returns starts some more members after
+// a while, and requires the service to apply the commit.
+func flipABitInACommit(t *testing.T, inLastBatch bool) (requireApplied func(limit time.Duration, late ...int)) {
 	g := found(t)
 	g.start(0)
 	g.start(1)
 	db := must(embedded.Open(g.Join("store"), func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error {
 		return tx.Add("booked", 1)
 	}))
-	defer db.Close()
+	g.Cleanup(func() { check(db.Close()) })
 	stop := g.serve(stuckStore{db})
 	g.awaitServing(0, 1)
 	client := must(keelwright.Dial(g.within(patience), g.Client()))
-	id := must(client.Commit(g.within(settleLimit), keelwright.Op{Service: "yard"}))
 
-	// A copy of a running acceptor's log is what a kill would leave. Then everything stops.
-	image := g.Join("image")
-	copyRunningDisk(image, g.path(1, "log"))
+	// A copy of a running acceptor's log is what a kill would leave. The acceptor may write another batch at any moment.
+	var image string
+	var id keelwright.ID
+	commits := 0
+	g.await("a copy with the commit in the right batch", func() bool {
+		if commits == 0 || inLastBatch {
+			id = must(client.Commit(g.within(settleLimit), keelwright.Op{Service: "yard"}))
+			commits++
+		}
+		image = filepath.Join(g.TempDir(), "image")
+		copyRunningDisk(image, g.path(1, "log"))
+		g.flipIDs(filepath.Join(image, "*"), history{id: keelwright.Committed})
+		return looksDamaged(image) != inLastBatch
+	})
 	g.members[0].stop()
 	g.members[1].stop()
 	check(client.Close())
 	stop()
 	check(errors.Join(os.RemoveAll(g.path(1, "log")), os.Rename(image, g.path(1, "log"))))
-	g.flipIDs(g.path(1, "log", "*"), history{id: keelwright.Committed})
 
 	g.start(1)
 	g.start(2)
-	defer g.serve(db)()
-	for end := time.Now().Add(patience); len(must(db.Held(g.Context()))) > 0; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(end) {
-			return false
+	return func(limit time.Duration, late ...int) {
+		defer g.serve(db)()
+		for _, i := range late {
+			time.Sleep(settleLimit) // in which the two could have aborted it
+			g.start(i)
+		}
+		for end := time.Now().Add(limit); len(must(db.Held(g.Context()))) > 0; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("the lock was still held after %v", limit)
+			}
+		}
+		if n := must(db.Count("yard", "booked")); int(n) != commits {
+			t.Errorf("the client was told of %d commits, and the service applied %d", commits, n)
 		}
 	}
-	if n := must(db.Count("yard", "booked")); n != 1 {
-		t.Errorf("the client was told that it committed, and the service applied it %d times", n)
+}
+
+// looksDamaged leaves the log as it is.
+func looksDamaged(dir string) bool {
+	fs := vfs.NewMem()
+	must(vfs.Clone(vfs.Default, fs, dir, "log"))
+	log, err := wal.Open(fs, "log", wal.Options{}, func(uint64, []byte) error { return nil })
+	if errors.Is(err, wal.ErrDamaged) {
+		return true
 	}
-	return true
+	check(err)
+	check(log.Close())
+	return false
 }
 
 func TestAnAcceptorWarnsOfItsOldDisk(t *testing.T) {

@@ -1,7 +1,22 @@
 # core-4404. A lock stayed held beside a damaged log and a member that had never run
 
-**Open.** A full run of the tests found it. The cause is not known, nor which commit brought it.
+**Open.** A full run of the tests found it. It is the cost of [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md)'s fix, as [core-4402](core-4402-a-first-start-beside-an-emptied-disk.md) is.
 
-**How it showed.** One acceptor of three was down, one had set its damaged log aside, and the third started for the first time. A committed part was still held after 30 s. That recurred in 1 of 24 runs on a busy machine. It may be [core-4402](core-4402-a-first-start-beside-an-emptied-disk.md).
+**How it showed.** One acceptor of three was down, one had set its damaged log aside, and the third started for the first time. A committed part was still held after 30 s, in 1 of 24 runs on a busy machine.
 
-**Test.** `TestAFlippedBitInTheLastBatchKeepsNoLock` (`internal/server`) is marked. It was split from the test that no commit is undone, which is not.
+**Cause.** The test means to damage the log's last batch, which looks like a torn write. It copied a running log, and now and then another batch had followed the commit's. The damage was then noticed, and the member began a new disk. With a pause before the copy, that failed at once.
+
+Neither member in reach then knows the service's store. A service claims its name at every start, and a new disk offers no name that it does not know until it has met every member. So the store is not accepted, and cannot stand in for the absent member. With that guard taken out, the lock was released.
+It takes a member that has not met its group since the service first ran. The wait ends when the absent member returns, and the part is then applied.
+
+**Why it stays.** The two cannot tell this from a history in which the absent member and the lost disk gave the name to another store, perhaps on an operator's word, and this store's vetoes would then be false.
+
+| option | why not |
+| --- | --- |
+| Accept a store that holds one of this cluster's parts. | So does a store that has been replaced. |
+| Read the name from what is left of the damaged log. | The rest may have given it to another store, or have the marks that show this one to be a backup. It would turn a known loss into a silently old disk, where guard-3103 is open. |
+
+Neither was built.
+
+**Tests** (`internal/server`). `TestAFlippedBitInTheLastBatchUndoesNoCommit` demands the release again, with no mark, and now checks that its copy has the damage in the last batch.
+`TestAFlippedBitInAnEarlierBatchKeepsNoLock` shows the wait in every run, and is expected to fail. `TestAFlippedBitInAnEarlierBatchUndoesNoCommit` shows how it ends.
