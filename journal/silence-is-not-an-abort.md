@@ -86,6 +86,20 @@ So it is if the process that knows of an abort is stalled, or has yet to reconne
 **Not covered.** The rule is about the lack of a record. With more than F old disks the acceptors could also come back with a record that a later ballot had outbid, and believe it. That takes two ballots with opposite values, and every disk
 going back to between them. No seed has shown it. An abort that only a minority reports could be presumed too, but a commit could not without a new format for lists. P1 and P2 are promised for F bad disks, and this is beyond that: the later value was told only once a majority had it on disk, and while one of those remembers it, every quorum meets that member or a service's register. Nor is it an abort for want of a record.
 
+## An attempt to refuse instead
+
+An outcome that only a client had can change only if every service still holds its part. So we made that a dispute: after a majority's restart, a presumed abort for which each service says *held* was told to nobody, and waited for an operator. It is two lines in `Round.Verdict`.
+
+The marked test then passed, and 13 other stories of `internal/protocol` failed. They include `TestSilenceKeepsLocksOnlyUntilEveryServiceIsBack` and `TestASilentStrangerKeepsNoLocks`, in which every disk is whole and everybody can talk. So it was not kept. The three histories above show why no narrower rule of this kind exists:
+
+| before every acceptor restarts | disks | what must follow |
+| --- | --- | --- |
+| Both services vote, and the votes are lost. | whole | either outcome within five seconds (P4) |
+| The commit is saved, and only the client hears. | all go back | commit, or wait |
+| The votes are late, the abort is saved, and only the client hears. | all go back | abort, or wait |
+
+Each acceptor is left with no record, and each service with a held part and an empty register. Whatever the group does in one row it does in all, and each of the three choices is wrong in some row. Only a design that writes to a service before it tells an abort escapes that.
+
 ## Checks
 
 The model has 3,123 states with lost writes and 4,844 with lies, and nine weakened rules each fail. It now lets a service stay away for ever, and the list be dropped at any time. The simulator's power cut now forbids any abort of what any service has applied.

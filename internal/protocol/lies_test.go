@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,6 +80,38 @@ func TestALieBesideAnOldDiskCannotChangeAToldOutcome(t *testing.T) {
 		r.run(5 * time.Second)
 		r.requireOneOutcome()
 	})
+}
+
+// To B, C and port this is the history above, but every disk is whole and vessel is honest. So here they must abort.
+func TestAVetoBesideARestartedMemberReleasesTheOthersLocks(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.isolate("C")
+	r.delay("vessel", "Prepare")
+	r.submit("A")
+	r.require("port takes locks for t1")
+	r.down("A", "B", "client")
+	r.lose()
+	r.heal()
+	r.up("B")
+	r.run(5 * time.Second)
+	r.require("port discards t1")
+}
+
+// One veto is enough for a bare majority, though a member has restarted and the other service is down.
+func TestAVetoEndsATransactionWhoseOtherServiceIsDown(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.down("C")
+	r.delay("vessel", "Prepare")
+	r.submit("A")
+	r.down("A", "port")
+	r.lose()
+	r.up("A")
+	r.run(5 * time.Second)
+	if !slices.ContainsFunc(r.lines, func(line string) bool { return strings.HasPrefix(line, "client is told t1 aborted") }) {
+		t.Errorf("the client has no answer: %q", r.lines)
+	}
 }
 
 // abortAfterAStrayCommit has A alone accept an abort of t1, and then C alone its commit, in a higher ballot. A then

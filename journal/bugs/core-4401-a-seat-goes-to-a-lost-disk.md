@@ -11,6 +11,9 @@
 3. C cannot reach A, and opens a series that names that disk. So A, which is whole, abstains in it.
 4. B goes back again before the series closes. Two of four now count as lost, which is for good.
 
-In the other seed, too, a new series names a disk that its member had lost before it last caught up. `11818bf8` has the same code, and gives up epochs in seed 13000000246, which we did not trace.
+In the other seed, too, a new series names a disk that its member had lost before it last caught up.
+
+Seed 13000000246 at `11818bf8` shows that a plain restart is enough to spoil that order. After its replay, acceptor 3 had acceptor 2's present disk first in its series, and the disk before that 21st, so it took the earlier one for the later. A peer reported that disk, just after acceptor 1 had gone back in time.
+The next series named it. Acceptor 4 was then emptied and acceptor 1 went back again, so three of six counted as lost, and 32 epochs were given up. The seed passes now only because its schedule has moved.
 
 **Tried.** No fix, for lack of time to attack one. The seat could ignore a peer that knows its disk to be old, as B did, but that would leave a silently old one. A script of the four steps did not fail. We had not made it force the order in which C hears of the series.
