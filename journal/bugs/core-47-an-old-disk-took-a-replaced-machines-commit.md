@@ -8,6 +8,6 @@ and the other service applied its part.
 **Fix.** In a series from before its restart, a member takes no new commit in ballot 0 until it has heard from every other, and all count the same replacements (`mayHaveMissedAReplacement`).
 The leader then begins a higher ballot. A commit that a majority already has still needs no service, so [core-14](core-14-a-contradicted-majority-waits.md)'s fix stands.
 
-**Tests.** `TestAReplacedMachineAndAnOldDiskCannotChooseAStrayCommit` and `TestACommitThatARestartedMemberRefusesGoesToAHigherBallot` (`internal/protocol`), and the planted bug `old-disk-takes-a-stray-commit`. The model lets such a member accept, which is more than the code does.
+**Tests.** `TestAReplacedMachineAndAnOldDiskCannotChooseAStrayCommit` and `TestACommitThatARestartedMemberRefusesGoesToAHigherBallot` (`internal/protocol`), and the planted bug `old-disk-takes-a-stray-commit`. The model lets such a member accept, which is more than the code does. In a group of three [a later rule](../a-replaced-machine-is-a-bad-disk.md#doubt-a-member-that-has-been-away) covers this too, so it takes `TestOldDisksThatVouchForAReplacedMachineTakeNoStrayCommit` to catch that bug.
 
 **Cost.** What it was before core-5's fix: while one acceptor is away and another has restarted, a transaction from before is refused as stale if it has not begun, and needs its services if a majority lacks its votes.
