@@ -19,7 +19,7 @@ import (
 // A receipt names no slot, so a repair tells each former owner of an emptied slot, which then confirms only the parts that it can
 // show to be later than the move. From then on it stamps each with its [shard.Table.Moves].
 
-var errMovedAndLost = errors.New("it applied the part, but slots that it may have given away since have been emptied by a restore. " +
+var errMovedAndLost = errors.New("it applied the part, but slots that it may have given away since have been emptied or set back by a restore. " +
 	"It cannot tell whether the changes were in those, so look at the key's owner before you make them again")
 
 // emptiedMark says that a slot has been emptied which the shard gave away in its first so many moves.
@@ -39,8 +39,33 @@ func (p *Participant) noteEmptied(ctx context.Context, reminder bool) error {
 	if err != nil {
 		return err
 	}
-	p.sharding.stamp.Store(t.Moves())
-	return p.raise(ctx, emptiedMark(t.Moves()))
+	return p.confirmOnlyFrom(ctx, t.Moves())
+}
+
+// noteForsaken comes before a Settle, so that the doubt never ends without the mark. The Settle will count as one more move.
+func (p *Participant) noteForsaken(ctx context.Context, o shard.Head) error {
+	s := p.sharding
+	saved, err := s.store.ReadSlots(ctx)
+	if err != nil {
+		return err
+	}
+	for i, b := range saved {
+		if slot := shard.Slot(i + 1); slot < o.First || slot > o.Last {
+			continue
+		} else if r, err := s.decode(b); err == nil && s.self().Forsakes(o, r) {
+			t, err := s.table(ctx)
+			if err != nil {
+				return err
+			}
+			return p.confirmOnlyFrom(ctx, t.Moves()+1)
+		}
+	}
+	return nil
+}
+
+func (p *Participant) confirmOnlyFrom(ctx context.Context, moves uint32) error {
+	p.sharding.stamp.Store(moves)
+	return p.raise(ctx, emptiedMark(moves))
 }
 
 // renewStamp finds what another replica, or an earlier process, has been told. A stamp that is too low only withholds a confirmation.
@@ -91,7 +116,7 @@ func (h *Host) checkKept(ctx context.Context, q *steps.Query) error {
 // heirsAge is far less than a restore takes.
 const heirsAge = time.Second
 
-// CheckHeirs is for the time between a restore and its repair. It fails if a slot that a shard has given away has no owner.
+// CheckHeirs is for the time between a restore and its repair. It fails if a slot that a shard has given away has no owner, or it is in doubt itself.
 // A shard that does not answer may have been restored, so it waits for each.
 func (c *Client) CheckHeirs(ctx context.Context, id protocol.ID, name string) error {
 	maxAge := time.Duration(0)
@@ -116,7 +141,9 @@ func (c *Client) CheckHeirs(ctx context.Context, id protocol.ID, name string) er
 			return err
 		} else if slot != last {
 			last, same = slot, 0
-		} else if same++; same == 2 {
+		} else if same++; same == 2 && heir == giver {
+			return fmt.Errorf("the part was applied, but %s cannot tell who has its changes now: %w", name, shard.ErrDoubt)
+		} else if same == 2 {
 			return fmt.Errorf("%s has lost slots that it got from %s, and nobody can tell whether the changes were in those: "+
 				"run `keelwright shard repair`", shard.Name(service, heir), name)
 		}

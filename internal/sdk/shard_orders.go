@@ -52,6 +52,8 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 	case shard.Settle: // the backup may be from before the first move
 		if err := s.unfenced.shutOut(h.p); err != nil {
 			return nil, err
+		} else if err := h.p.noteForsaken(ctx, o.Head); err != nil {
+			return nil, err
 		}
 	case shard.Keep:
 		if o.Move == shard.Emptied {

@@ -156,6 +156,13 @@ func (s Self) stale(r Record, generation uint64) uint64 {
 	return 0
 }
 
+// Forsakes reports whether an order gives up a restored slot whose owner may never have got its changes. That is so if the slot has been
+// emptied, or if the backup is older than an earlier restore, and so may be of a past that was abandoned.
+func (s Self) Forsakes(o Head, r Record) bool {
+	next, err := s.Apply(o, r)
+	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && (o.Generation >= onceEmptied || s.Tenure > r.Tenure+1)
+}
+
 func (s Self) ownedBy(o Head) Record {
 	r := Record{Phase: Leftover, Owner: o.Owner, Generation: o.Generation, Holder: s.Holder, Tenure: s.Tenure, Move: o.Move}
 	if o.Owner == s.Shard {

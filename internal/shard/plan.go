@@ -58,6 +58,19 @@ func (s Survey) Reminders() (tasks []Task) {
 	return tasks
 }
 
+// Warning returns the task, if one is needed, which tells a restored shard that a slot it had given away may lack its changes.
+// The slot has then been emptied, or been moved after some restore, which may have undone the move that this backup knows of.
+func (s Survey) Warning(shard int) (Task, bool) {
+	entries := make([]Entry, len(s))
+	for slot := Slot(1); slot <= Slots; slot++ {
+		given, latest := s[shard].Entries[slot], latestOf(s.entries(slot, entries)).Generation
+		if given.Generation > 0 && !given.Phase.Owned() && (latest >= onceEmptied || latest/movesPerRestore != given.Generation/movesPerRestore) {
+			return Task{shard, Head{Op: Keep, Range: Range{slot, slot}, Move: Emptied}}, true
+		}
+	}
+	return Task{}, false
+}
+
 // Tidying returns the order that clears away what a move has left of one slot in one store, or the zero Head.
 func Tidying(e Entry) Head {
 	switch {

@@ -97,9 +97,12 @@ func (t *Table) Moves() (n uint32) {
 }
 
 // Orphan follows each slot that a shard has given away, and returns the first whose heir has no record of getting it.
-// table returns nil for a shard that does not answer.
+// If the shard is in doubt it cannot know what it gave away, and is itself returned. table returns nil for a shard that does not answer.
 func Orphan(giver int, table func(shard int) *Table) (_ Slot, heir int) {
 	for slot := Slot(1); slot <= Slots; slot++ {
+		if t := table(giver); t != nil && t.Entries[slot].Doubt {
+			return slot, giver
+		}
 		for t := table(giver); t != nil && t.Entries[slot].Generation > 0 && !t.Entries[slot].Phase.Owned(); {
 			given := t.Entries[slot]
 			if t = table(int(given.Owner)); t == nil || Later(t.Entries[slot].Generation, given.Generation) {

@@ -167,6 +167,7 @@ func (m *Mover) spread(ctx context.Context, shards int, carry func(shard.Move) (
 // of them all, since a restored shard may have forgotten those that it gave its slots to.
 func (m *Mover) Repair(ctx context.Context, shards int) error {
 	var earlier shard.Survey
+	warned := map[int]uint64{} // the tenure in which each restored shard was
 	return m.persist(ctx, shards, func(s shard.Survey) (bool, error) {
 		if earlier == nil && m.Exists(ctx, len(s)) {
 			return false, final{fmt.Errorf("%s exists too, or the cluster cannot say. Nothing was changed: give the number of all the shards", m.name(len(s)))}
@@ -197,6 +198,15 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 				m.Report("every slot of %s has one owner", m.Service)
 				return true, nil
 			}
+		}
+		if t := s[task.Shard]; task.Op == shard.Settle && warned[task.Shard] != t.Tenure && t.Any(task.Range, func(e shard.Entry) bool { return e.Doubt }) {
+			// Until its doubt ends, that keeps it from confirming anything.
+			if warning, needed := s.Warning(task.Shard); needed {
+				if err := m.keep(ctx, task.Shard, warning.Head); err != nil {
+					return false, err
+				}
+			}
+			warned[task.Shard] = t.Tenure
 		}
 		task.Tenure, task.More = tenures[task.Shard].Tenure, task.Op == shard.Settle && shard.MayHideALoss(task.Generation)
 		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return shard.Later(task.Generation, e.Generation) }) {
