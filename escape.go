@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -65,8 +66,11 @@ type escapes struct{ byKey sync.Map }
 // escapeMemory is how long such a repeat is expected.
 const escapeMemory = 10 * time.Minute
 
+// nameOfKey is the same before and after the key's shard has been found.
+func (p *plan) nameOfKey() [2]string { return [2]string{shard.Service(p.keyService), p.key} }
+
 func (e *escapes) keep(p *plan, escaped *EscapedError) {
-	key, own := [2]string{p.keyService, p.key}, new(*escaped)
+	key, own := p.nameOfKey(), new(*escaped)
 	e.byKey.Store(key, own)
 	time.AfterFunc(escapeMemory, func() { e.byKey.CompareAndDelete(key, own) })
 }
@@ -75,7 +79,7 @@ func (e *escapes) take(p *plan) error {
 	if !p.keyed || p.f == nil {
 		return nil
 	}
-	kept, _ := e.byKey.LoadAndDelete([2]string{p.keyService, p.key})
+	kept, _ := e.byKey.LoadAndDelete(p.nameOfKey())
 	err, _ := kept.(error)
 	return err
 }
