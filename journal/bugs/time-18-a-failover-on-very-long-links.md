@@ -1,6 +1,6 @@
 # time-18. On very long links, an abort with a failover takes over five seconds
 
-**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#when-it-waits). Its test now stops at the bound, and has no mark. It takes a hung handler and the death of its coordinator. The limit has moved from a round trip of 400 ms to about 700 ms.
+**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#when-it-waits). It takes a hung handler and the death of its coordinator. The limit has moved from a round trip of 400 ms to about 700 ms.
 
 **How it shows.** In the simulator, with 5% loss, and seeds that were not used in making the second fix:
 
@@ -21,6 +21,7 @@ A client or a service that asks an acceptor whose acknowledgements are overdue a
 In the second fix, a route may be up to a second long (`Behind`, in `transport/endpoint.go`). And a participant stops a late handler just ahead of the coordinator's deadline (`participant/deadline.go`). Its veto goes straight to every acceptor, so the abort needs no coordinator.
 
 **Test.** `TestP4HoldsOnVeryLongLinksWhenACoordinatorDies` (`verify/sim`) passes up to 700 ms, and is marked at 900 ms.
+`TestP4HoldsOnLinksThatLoseMuch` has a marked case whose round trips vary from 2 to 582 ms, with 5% loss. Two of its eight seeds had a call of 5.01 and 5.03 s, inside the bound.
 
 **Cost.** A rival that is silent for 300 ms longer than its usual lag may be outbid. On links of over 190 ms, a handler has one round trip less than it had while an acceptor was away, and as much as it had otherwise.
 A queue of under a second that never drains for ten seconds is taken for distance.
