@@ -206,6 +206,8 @@ func TestChecker(t *testing.T) {
 		{name: "or that, after a replacement", record: typo + "11 a0 disk-lost text=replaced; 11 a0 booted; 12 rig caught-up; 14 a0 booted; 14 a1 booted; 24.9 c looked-up unknown since=20"},
 		{name: "or none, after a replacement", record: typo + "11 a0 disk-lost text=replaced; 11 a0 booted; 12 rig caught-up; 28 c looked-up unknown since=20", want: answeredTypo},
 		{name: "or two before it began", record: typoLookup + "8.9 a1 booted; 8.9 a2 booted", want: answeredTypo},
+		{name: "or one, after another in its epoch", record: "8 d begun tx=early; 8.1 d told aborted tx=early; " + typo + "8.5 a1 booted; 11 a2 booted; 26.9 inspector looked-up unknown since=22"},
+		{name: "or after another before its epoch", record: typo + "8.5 a1 booted; 11 a2 booted; 26.9 inspector looked-up unknown since=22", want: answeredTypo},
 		{name: "or after it was answered", record: typo + "10.5 d looked-up aborted; 11 a1 booted; 11 a2 booted; 20 c looked-up unknown since=12", want: answeredTypo},
 		{name: "or it is submitted", record: typo + "11 a1 booted; 11 a2 booted; 18 c told unknown since=10", want: answeredTypo},
 		{name: "another cluster aborts a part", record: commit + "11 s-astray meddled aborted", want: foreignParts},

@@ -124,7 +124,8 @@ func (c *checker) mayNeverKnow(tx *transaction, e event) bool {
 		return false
 	}
 	for _, group := range c.answeringFor(tx, e.At) {
-		since := []time.Duration{c.minted(tx)}
+		// An acceptor leaves its epoch when it hears of a restart, which over TCP can take longer than restartTime.
+		since := []time.Duration{c.minted(tx), min(c.minted(tx), c.epochs[epochOf(tx.Tx)]+restartTime)}
 		// After a replacement its abort is only presumed, even once the group has caught up.
 		if slices.ContainsFunc(group, func(m *member) bool { return anyBetween(m.replacements, c.minted(tx), e.At) }) {
 			since = append(since, slices.DeleteFunc(slices.Clone(c.catchUps), func(t time.Duration) bool { return t < c.minted(tx) })...)
