@@ -39,6 +39,12 @@ type proxy struct {
 	closed  bool
 }
 
+func (p *proxy) setLoss(share float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.weather.Loss = share
+}
+
 // carry delivers a packet, or not, as the cuts and the weather have it.
 func (p *proxy) carry(from, to string, packet []byte, conn *net.UDPConn, addr netip.AddrPort) {
 	p.packets.Add(1)

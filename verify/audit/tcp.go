@@ -119,10 +119,10 @@ func otherEnd(conn net.Conn) map[string]bool {
 func (p *proxy) awaitLink(from, to string) bool {
 	for ; ; time.Sleep(5 * time.Millisecond) {
 		p.mu.Lock()
-		open := p.cuts.reaches(from, to) || p.closed
+		open, loss := p.cuts.reaches(from, to) || p.closed, p.weather.Loss
 		p.mu.Unlock()
 		if open {
-			return rand.Float64() >= p.weather.Loss
+			return rand.Float64() >= loss
 		}
 	}
 }
@@ -171,6 +171,17 @@ func udpComesAndGoes(r *rig) {
 		r.proxy.dropsUDP.Store(true)
 		r.awaitNewPath("UDP stopped", 4*time.Second)
 	}
+	r.sleep(6, 7)
+
+	// Where no knock is lost, every session has "about a second".
+	r.proxy.setLoss(0)
+	since := now()
+	r.proxy.dropsUDP.Store(false)
+	r.sleep(1.5, 1.5)
+	r.record.add(event{Kind: stillOnTCP, Since: since, Count: r.onTCP()})
+	r.proxy.setLoss(r.Weather.Loss)
+	r.proxy.dropsUDP.Store(true)
+	r.awaitNewPath("UDP stopped", 4*time.Second)
 	r.sleep(6, 7)
 }
 
