@@ -26,16 +26,16 @@ No mark covers what the oracle did not already excuse, so fresh seeds can still 
 | [loose-10](bugs/loose-10-threaded-python-met-one-script.md) | Threaded Python met one script, and `run` was not timed. | **Strict.** |
 | [loose-11](bugs/loose-11-no-least-share-on-a-hot-row.md) | A hot row could refuse everything, and an even group's loss was dated early. | **Strict,** and counted where it fails. |
 | loose-12 | A service may work for two seconds after its store's loss. | See [open-8](bugs/open-8-tables-went-back-between-marks.md). |
-| [loose-13](bugs/loose-13-two-outcomes-without-a-bad-disk.md) | A hostile service's transaction could have two outcomes. | **Counted.** Heavy loss still counts as a cut. |
-| [loose-14](bugs/loose-14-a-lease-got-extra-time.md) | Several times were longer than promised. | **Strict,** with half a second for "about". |
+| [loose-13](bugs/loose-13-two-outcomes-without-a-bad-disk.md) | A hostile service's transaction could have two outcomes. | **Counted.** The oracle still takes heavy loss for a cut, so a test of its own demands P4 there. |
+| [loose-14](bugs/loose-14-a-lease-got-extra-time.md) | Several times were longer than promised. | **Strict,** with half a second for "about". With loss, the last sessions get four seconds to return to UDP. One missed that in one of two runs, perhaps only by losing each knock. That is not marked. |
 | loose-15 | The model of a fleet passes where the real one fails. | See [open-22](bugs/open-22-a-large-fleet-after-a-blackout.md). |
 | loose-16 | Locks were excused after a majority's restart. | **Counted** as [open-28](bugs/open-28-a-service-that-is-down-after-a-blackout.md), with loose-5's narrower meaning of a restart. |
-| loose-17 | A `Submit` could wait out a pause, and a refusal was excused while a service stopped. | **Strict,** and counted as [check-4202](bugs/check-4202-a-repeated-submit-waits-out-a-pause.md). The refusal is still excused. By reading, the 1.06 s is `awaitJobs`, which gives a store's calls one second to return, and some of the audit's ignore their context for three. |
+| loose-17 | A `Submit` could wait out a pause, and a refusal was excused while a service stopped. | **Strict,** and counted as [check-4202](bugs/check-4202-a-repeated-submit-waits-out-a-pause.md). The refusal is still excused. A second reader agrees with that, since a store that has gone back must take no work, and the excuse ends when its process stops. By reading, the 1.06 s is `awaitJobs`, which gives a store's calls one second to return, and some of the audit's ignore their context for three. |
 | [loose-18](bugs/loose-18-an-upgrade-wanted-fewer-commits.md) | The upgrade wanted fewer commits. | **Strict.** |
 | [loose-19](bugs/loose-19-a-test-was-fitted-to-the-board.md) | A test of the boards was fitted to the code. | **Strict.** |
-| [loose-20](bugs/loose-20-a-store-with-only-its-name.md) | A store with only its name was left out. | **Strict** for that. Any overlap still meets the condition of `second-thread`. |
-| loose-21 | Bounds on cost were raised. | **Partly.** The mean of a handler's flushes is bounded again. A step's was 3.2 or 3.3, and up to 4.5 on crowded cores, so only its quartile is. The packets and probes stay, since they are what two designs cost. None guards an answer. |
-| loose-22 | Two tests start their clocks when the server recovers. | **Partly.** A new case swamps a slow MariaDB with the service's own load, and does not restart the clock. Its lock lasted 2.7 to 2.8 s, so it does not show [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md). Like its control, it allows five seconds, and not three. |
+| [loose-20](bugs/loose-20-a-store-with-only-its-name.md) | A store with only its name was left out. | **Strict** for that. Any overlap still meets the condition of `second-thread`. In one run, that thread had worked for 4 to 47 ms of the 0.4 s before each fault. |
+| loose-21 | Bounds on cost were raised. | **Partly.** The mean of a handler's flushes is bounded again. A step's was 3.2 or 3.3, and up to 4.5 on crowded cores, so only its quartile is. What exceeds three grows with time, by six to eight flushes a second. The packets and probes stay, since they are what two designs cost. None guards an answer. |
+| loose-22 | Two tests start their clocks when the server recovers. | **Partly.** A new case swamps a slow MariaDB with the service's own load, and does not restart the clock. Its lock lasted 2.7 to 2.8 s, so it does not show [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md). Like its control, it allows five seconds, and not three, which would leave a crowded machine 0.3 s. The audit and the lab allow three. |
 
 ## The audit's sample
 
@@ -48,10 +48,13 @@ It leaves out upgrades, the libraries, pauses, `force` and the rotation of keys,
 | the same | `final-no` | The checker's mistake, [check-4203](bugs/check-4203-a-no-whose-veto-failed.md). |
 | `mysql-replicas` | `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md): its server restarts while an acceptor is away. It is marked. |
 | the same, in the first trial | `lease-ends` | Two leases took 3.03 and 3.49 s, beside a compiler and a sync of 345 ms. That looks like [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md), and is not marked. |
-| `vandal` | `stalls-cost-time` | Nine calls were refused as busy, beside a compiler and other tests. That is [check-4204](bugs/check-4204-late-beside-a-flood-of-lookups.md), which is not traced. It is marked only while an acceptor queues for a processor for over a second in each. |
+| `vandal` | `stalls-cost-time` | Nine calls were refused as busy, beside a compiler and other tests. That is [check-4204](bugs/check-4204-late-beside-a-flood-of-lookups.md). It is marked only while an acceptor queues for a processor for over a second in each. |
 | the same, with sixteen at once on busy cores | `locks-freed` | A service voted at the deadline, 0.3 s after an acceptor was killed. The stores were then asked five times in 1.7 s, and the locks lasted 5.02 s. Why those ballots failed is not traced. It is marked as check-4204 too, up to 6 s and while a process is short of CPU. |
 | `mysql-replicas` | `locks-freed` | After MySQL's restart its threads queued for 12.8 s a second, and the service gave no vote for 3.5 s. An acceptor and two replicas were killed meanwhile, and a lock lasted 5.01 s. It is marked as [record-2201](bugs/record-2201-a-service-is-slow-to-return-after-a-crash.md), up to 6 s and while that server is short of CPU. |
 | four at once | `honest-answer` | The fix of [open-43](bugs/open-43-three-misleading-errors.md) gives `ErrInvalid` at a closed client, in place of *unknown*. The audit now takes that as a refusal, once it has told that client to stop. |
+
+A later run of the whole audit had `tcp-restarts` (seed 1470842487) leave one lookup unanswered, for a service that does not exist. That is [open-21](bugs/open-21-a-lookup-for-no-service-waits.md), which the checker had not counted.
+One acceptor restarted 1.3 s before the id was minted, and another 0.7 s after. The id's opener left its series only 1.6 s after the first, so that is when it seems to have heard, and the checker allowed a second. It now also dates such a lookup by its epoch, which widens that count.
 
 ## The unsteady tests
 
@@ -65,9 +68,13 @@ The runs below were made once each. A seed repeats the faults and not the timing
 | flake-6 | `libraries-agents`, with slow connections | **Not proven.** [record-9](bugs/record-9-restarted-agents-were-slow-to-connect.md) has three possible causes, of which two are fixed. Its seed now passes. |
 | flake-7 | `crowd-5` and `crowd-steps` found no sole coordinator | **Not traced.** Both pass with seed 1 on four cores, and so does `crowd-sockets-slow`. |
 | flake-8 | An empty store was not refused | See [loose-20](bugs/loose-20-a-store-with-only-its-name.md). |
-| flake-9 | `TestForgedReplayedAndTruncatedPackets` lost four sessions | **Not traced.** We had suspected a stall of 2.5 s. But it passes if its whole process is stopped for 3 s between the two counts. |
+| flake-9 | `TestForgedReplayedAndTruncatedPackets` lost four sessions | **Not traced.** We had suspected a stall of 2.5 s. But it passes if its whole process is stopped for 3 s between the two counts. The acceptor has five sessions, and a status that gets no answer reads as none, which would fit if it then had four. |
 | flake-10 | `TestSeparateMachines`, with eight copies on three cores | **Not traced** beyond [time-20](bugs/time-20-the-lab-lost-a-lifes-syncs.md). It passes if its hosts are stopped for 2.5 s. The lab runs alone in `scripts/test`. |
 | flake-11 | `TestKernelLossAndCuts` committed too few | **Traced** [earlier](test-runs.md#too-few-cores): a third of a core cannot do its load, and the rest is rightly refused. Unchanged. |
 | flake-12 | Three tests missed their times on about one core | **Not traced.** `TestAHungHandlerLosesItsLocks` passes through a stop of 3 s. The others were not run again. |
 | flake-13 | `TestHarborline`, if a coordinator stalls for 400 ms | **Traced** [earlier](agent.md#a-wrong-guess-in-the-examples-test). It demands more than P3 does. Unchanged, since to allow a second try once hid needless aborts. |
 | flake-14 | An `Abort` met a lock time-out | **Traced** [by reading](testing-mysql.md#an-abort-that-maintenance-overtook), and not reproduced. The contract allows that failure. |
+
+One case of `TestJoinedStatements` failed once for a lock conflict, and `eb3aa99b` let `Run` try again. A second reader found that right, and traced it. A `Run` whose function fails waits 20 ms for the rollback, and the next waits about 50 ms for the row.
+With each rollback delayed by 120 ms, the earlier test fails on the same line with the same error, and today's passes. So do the other tests of joined work, in the stores, the middleware and `keelwrighttest`.
+The two cases that look alike return no error, so their work is rolled back before the vote. They are unchanged.
