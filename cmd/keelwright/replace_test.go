@@ -130,3 +130,21 @@ func TestAnEmptyDiskStartsFromTheCurrentMembership(t *testing.T) {
 	c.fails("rejoin -p c/acceptor-1/old.toml", "from before acceptor 0 was replaced by the machine at "+c.spare[0])
 	c.ok("rejoin -p c/acceptor-1/acceptor.toml")
 }
+
+func TestALostReplacementIsNotTakenForAnInterruptedOne(t *testing.T) {
+	c := newFleet(t, 3)
+	replace := "replace c --acceptor 0 --with " + c.spare[0]
+	c.kill(0)
+	c.interrupt(replace, "prepared")
+	c.serve(0, "-replacement-1")
+	c.ok(replace, "has caught up")
+	c.kill(0)
+	for _, folder := range []string{"in place", "moved"} {
+		if said, _ := c.try(replace, 20*time.Second); !strings.Contains(said, "another address") {
+			t.Errorf("with the folder %s, the command did not refuse:\n%s", folder, said)
+		}
+		if err := os.RemoveAll(filepath.Join(c.dir, "c/acceptor-0-replacement-1")); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
