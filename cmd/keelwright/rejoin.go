@@ -69,6 +69,9 @@ func checkCurrent(ctx context.Context, p *config.Profile) error {
 	defer cancel()
 	keyring := config.NewKeyring(p, time.Now)
 	members := config.InGroup(config.Acceptors(nil, admin.AskPeers(ctx, p, keyring)), p.Self().Group())
+	if len(members) == 0 && len(p.Acceptors) > 1 {
+		slog.Warn("no other acceptor could say whether this profile is current, so copy it afresh from the cluster's folder if you have not")
+	}
 	if news := p.Unlisted(members); len(news) > 0 {
 		return fmt.Errorf("this profile is from before acceptor %d was replaced by the machine at %s, so nothing was changed. Copy this acceptor's profile from the cluster's folder, "+
 			"or give that entry of this one the new address and `generation = %d`", news[0].ID, news[0].Address, news[0].Generation)
