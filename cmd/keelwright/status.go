@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/ops/pause"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -50,7 +52,10 @@ is not connected to every acceptor that can, or has a shard or a replica that ta
 			} else if !slices.ContainsFunc(report.Acceptors, report.takesWork) {
 				return errors.New("no acceptor of an active group is serving, so new transactions are refused")
 			}
-			return report.require(cmd.Flags().Args())
+			if err := report.require(cmd.Flags().Args()); err != nil {
+				return err
+			}
+			return report.requireSlots(cmd.Context(), cmd.Flags().Args(), flags.timeout)
 		}),
 	}
 	flags.register(cmd)
@@ -98,6 +103,21 @@ func (r statusReport) require(services []string) error {
 					return err
 				}
 			}
+		}
+	}
+	return nil
+}
+
+// requireSlots fails if a revoked shard of one of some services may have slots, which only its other shards know.
+func (r statusReport) requireSlots(ctx context.Context, services []string, patience time.Duration) error {
+	for _, name := range services {
+		isShard := func(store string) bool { return shard.Service(store) == name }
+		if !slices.ContainsFunc(r.Acceptors, func(a admin.Answer[admin.Status]) bool {
+			return a.View != nil && slices.ContainsFunc(a.View.GoneStores, isShard)
+		}) {
+			continue
+		} else if err := pause.Survey(ctx, r.client.Profile(), name, patience); err != nil {
+			return fmt.Errorf("a revoked shard of %q may have slots: %w", name, err)
 		}
 	}
 	return nil

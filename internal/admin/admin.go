@@ -48,6 +48,8 @@ type Status struct {
 	Epoch    string    `json:"epoch"` // where its clients mint ids now
 	Peers    []Peer    `json:"peers"`
 	Services []Service `json:"services"`
+	// GoneStores are the names of stores whose service has been revoked, or has never connected to this acceptor.
+	GoneStores []string `json:"gone_stores,omitempty"`
 
 	// Groups are those that it knows of. The API has a path of its own for them.
 	Groups Groups `json:"-"`

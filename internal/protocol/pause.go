@@ -18,6 +18,7 @@ type (
 		PauseStamp
 		UnderWay int      // the services' transactions that the acceptor is coordinating
 		Stores   []string // the names under which they are served, which are several if they have shards
+		Gone     []string // those of them that have been revoked, or that the acceptor has never met
 		Layout   Layout
 	}
 

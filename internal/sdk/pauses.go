@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -109,6 +110,7 @@ func (c *Client) OutwaitPause(ctx context.Context, since time.Time, service stri
 }
 
 // tellWhatIsHeld answers an operator with the id of one part that the store holds for a service, if it holds any.
+// The value ends with how many shards the service has at least, or with 0 if the store cannot say.
 func (h *Host) tellWhatIsHeld(route steps.Route) {
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()
@@ -117,13 +119,16 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 		held, err := h.p.cfg.Store.Held(ctx)
 		if i := slices.IndexFunc(held, func(p protocol.Part) bool { return p.Service == route.Service }); err == nil && i >= 0 {
 			id := held[i].ID.Bytes()
-			reply = steps.Reply{Found: true, Value: id[:]}
+			shards, _ := h.p.sharding.checkAtRest(ctx) // the part is objection enough
+			reply = steps.Reply{Found: true, Value: binary.AppendUvarint(id[:], uint64(shards))}
 		} else if err == nil { // a copy of the disk must have the last commits too
 			if err = h.p.cfg.Store.Sync(h.p.ctx); err != nil {
 				h.p.syncFailed(err)
 				return err
 			}
-			return h.p.sharding.checkAtRest(ctx)
+			var shards int
+			shards, err = h.p.sharding.checkAtRest(ctx)
+			reply.Value = binary.AppendUvarint(nil, uint64(shards))
 		}
 		return err
 	})

@@ -364,16 +364,18 @@ func (h *Host) tellTable() (reply steps.Reply, err error) {
 // IsShard reports whether the participant is one.
 func (h *Host) IsShard() bool { return h.p.sharding != nil }
 
-// checkAtRest fails if the store may have rows that another shard has too.
-func (s *sharding) checkAtRest(ctx context.Context) error {
+// checkAtRest fails if the store may have rows that another shard has too. It returns how many shards the store knows to have had slots.
+func (s *sharding) checkAtRest(ctx context.Context) (shards int, _ error) {
 	if s == nil {
-		return nil
+		return 1, nil
 	} else if s.tenure.Load() == 0 {
-		return errStarting
+		return 0, errStarting
 	}
 	t, err := s.table(ctx)
-	if err == nil && t.Count(func(e shard.Entry) bool { return e.Doubt || e.Phase == shard.Receiving || e.Phase == shard.Leftover }) > 0 {
-		return shard.ErrMoving
+	if err != nil {
+		return 0, err
+	} else if t.Count(func(e shard.Entry) bool { return e.Doubt || e.Phase == shard.Receiving || e.Phase == shard.Leftover }) > 0 {
+		return 0, shard.ErrMoving
 	}
-	return err
+	return t.Shards(), nil
 }

@@ -197,6 +197,7 @@ func (o *operator) askStores(ctx context.Context, empty bool) error {
 	for name := range o.stores {
 		awaited[name] = errSilent
 	}
+	counts := shardCounts{}
 	var moving error // is not waited for, since the pause itself holds a move back
 	if o.ask(ctx, func(tag uint64) func(time.Duration) {
 		sent++
@@ -224,13 +225,14 @@ func (o *operator) askStores(ctx context.Context, empty bool) error {
 			return
 		}
 		answered[question{a.Service, a.from}] = true
+		counts.note(a)
 		if _, tooFew := o.lacksMajority(func(via protocol.AcceptorID) bool { return answered[question{a.Service, via}] }); !tooFew {
 			delete(awaited, a.Service)
 		}
-	}, func() bool { return len(awaited) == 0 || moving != nil }) {
+	}, func() bool { return len(o.needed(awaited, counts)) == 0 || moving != nil }) {
 		return moving
 	}
-	name := slices.Min(slices.Collect(maps.Keys(awaited)))
+	name := slices.Min(o.needed(awaited, counts))
 	return fmt.Errorf("the service %s %w", name, awaited[name])
 }
 

@@ -110,7 +110,19 @@ func (a *Acceptor) onPauseOrder(from *session, m protocol.Request) {
 		}
 	}
 	slices.Sort(report.Stores) // so that a run can be repeated
+	report.Gone = slices.DeleteFunc(a.goneStores(), func(name string) bool { return !p.covers(name) })
 	a.sendJSON(from, m.Tag, report)
+}
+
+// goneStores returns the names that are bound to a store, but whose service has been revoked or has never connected.
+func (a *Acceptor) goneStores() (names []string) {
+	for name := range a.binder.bindings {
+		if a.cfg.Gone != nil && a.cfg.Gone(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // expirePauses ends those whose operators have gone. It repeats the notice until then, or the callers would try again and again.

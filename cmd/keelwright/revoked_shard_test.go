@@ -1,0 +1,53 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+func TestOnlyARevokedShardWithNoSlotsIsLeftOut(t *testing.T) {
+	for name, hasSlots := range map[string]bool{"it was started by mistake": false, "it has slots": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			s.found(1)
+			acceptor := s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+			s.eventually("status -p c/admin.toml", "1 of 1")
+			s.ok("issue service yard.shard-1 --authority c/authority.toml")
+			first := must(keelwright.Start(s.ctx, filepath.Join(s.dir, "c/services/yard.toml"), openEmptyStore(t), keelwright.WithShards(1)))
+			defer first.Close()
+			second := must(keelwright.Start(s.ctx, filepath.Join(s.dir, "c/services/yard.shard-1.toml"), openEmptyStore(t)))
+			defer second.Close()
+			if hasSlots {
+				s.ok("issue client " + shard.Mover + " yard --authority c/authority.toml --out mover.toml")
+				s.ok("shard add yard.shard-1 --profile mover.toml")
+			}
+			const pause, impatient = "pause yard -p c/admin.toml -- true", "pause yard -p c/admin.toml --timeout 4s -- true"
+			s.ok(pause)
+
+			if err := second.Close(); err != nil {
+				t.Fatal(err)
+			}
+			s.eventually("status -p c/admin.toml", "yard.shard-1: acceptor 0 says")
+			s.fails(impatient, "yard.shard-1")
+			s.ok("revoke service/yard.shard-1 --authority c/authority.toml")
+			check := func() {
+				if hasSlots {
+					s.fails(impatient, "yard.shard-1")
+					s.fails("status -p c/admin.toml yard", "may have slots")
+				} else {
+					s.ok(pause)
+					s.ok("status -p c/admin.toml yard")
+				}
+			}
+			check()
+
+			s.terminate(acceptor) // after which it does not list the shard
+			s.start("serve -p c/acceptor-0/acceptor.toml", nil)
+			s.eventually("status --json -p c/admin.toml", `"connected": true`)
+			check()
+		})
+	}
+}
