@@ -73,8 +73,24 @@ func (g *Gate) GiveUp(now protocol.Time, w *Waiter) (admitted bool) {
 func (g *Gate) Leave(now, began protocol.Time, committed, late bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l := &g.line
-	if l.Add(&l.InFlight, -1); committed {
+	g.line.Add(&g.line.InFlight, -1)
+	g.time(now, began, committed, late)
+	g.admitWaiting(now)
+}
+
+// Exempt takes the place of a try that goes on. It is then ended by [Gate.EndExempt].
+func (g *Gate) Exempt(now protocol.Time) { g.Leave(now, now, false, false) }
+
+// EndExempt is [Gate.Leave] for a try that has no place.
+func (g *Gate) EndExempt(now, began protocol.Time, committed, late bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.time(now, began, committed, late)
+	g.admitWaiting(now)
+}
+
+func (g *Gate) time(now, began protocol.Time, committed, late bool) {
+	if l := &g.line; committed {
 		// A limit rises while any answer is prompt. But a try of two steps stays prompt while one of eight
 		// takes most of its lease, so none counts as quicker than the usual.
 		g.usual.observe(now - began)
@@ -82,7 +98,10 @@ func (g *Gate) Leave(now, began protocol.Time, committed, late bool) {
 	} else if late && now-began >= flow.MaxQueueTime {
 		l.TimedOut(now, began)
 	}
-	for l.Waiting.Len() > 0 && g.admit(now) {
+}
+
+func (g *Gate) admitWaiting(now protocol.Time) {
+	for l := &g.line; l.Waiting.Len() > 0 && g.admit(now); {
 		w := l.Waiting.Remove(l.Waiting.Front()).(*Waiter)
 		w.place = nil
 		close(w.Admitted)
