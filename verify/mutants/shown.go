@@ -20,6 +20,9 @@ var shownBugs = []bug{
 	{"minority-replica-gets-work", "A replica that reaches only a minority is given work, though another could vote.", []edit{
 		{protocol, " || s.post.InMinority", ""},
 	}},
+	{"shown-part-hurried", "A coordinator begins a ballot while the last votes wait only to be shown.", []edit{
+		{protocol, "c.lastShown(); all {", "c.lastShown(); all && false {"},
+	}},
 	{"superseded-process-shows", "An acceptor lists a part for a process whose successor has had its list.", []edit{
 		{protocol, "!s.mayVote() || !s.has(m.Service) || s.account.shows", "!s.has(m.Service) || s.account.shows"},
 		{protocol, " || m.Board < max(s.newcomerIn, 1) {", " || s.mayVote() && m.Board < max(s.newcomerIn, 1) {"},

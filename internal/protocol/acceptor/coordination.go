@@ -62,6 +62,7 @@ type part struct {
 	service *service
 	askedOn protocol.Peer // 0 until it is asked
 	askedAt protocol.Time
+	shownAt protocol.Time // 0 until it is listed here; see shown.go
 	took    time.Duration // until its vote came
 	awaited bool          // it counts against the service's limit
 }

@@ -38,6 +38,29 @@ func (bd *binder) onShow(s *session, m protocol.Show) {
 	default:
 		bd.writeCommits(identity.ShownRecord(m.Part))
 	}
+	if c := bd.underWay.find(m.ID); c != nil {
+		c.noteShown(m.Service, bd.now)
+	}
 	answer := protocol.Shown{Part: m.Part}
 	bd.log.onceSynced(func() { bd.net.Send(s.peer, answer) })
+}
+
+func (c *coordination) noteShown(service string, now protocol.Time) {
+	for i := range c.parts {
+		if p := &c.parts[i]; p.Service == service && p.shownAt == 0 {
+			p.shownAt = now
+		}
+	}
+}
+
+// lastShown returns when the last part that has yet to vote was shown, if all of those have been.
+func (c *coordination) lastShown() (at protocol.Time, all bool) {
+	for i, p := range c.parts {
+		if c.Prepared()&(1<<i) == 0 {
+			if at = max(at, p.shownAt); p.shownAt == 0 {
+				return 0, false
+			}
+		}
+	}
+	return at, at != 0
 }
