@@ -135,8 +135,11 @@ func (p *Participant) votePrepared(s *localPart) {
 		p.cast(s, protocol.Vote{Cause: protocol.Abandoned})
 		return
 	}
+	unvetted := p.unvetted(s)
 	if sh := p.unshown(s.part(), s.tx.roster, s); sh != nil {
 		sh.vote = s
+		return
+	} else if unvetted {
 		return
 	}
 	p.cast(s, protocol.Vote{Prepared: true, Result: s.result})
