@@ -260,9 +260,9 @@ func (c *contest) incarnations() (all []protocol.Incarnation) {
 func TestAMarkCoversCommitsWithoutAQuestionOnlyIfNobodyElseCanWriteToTheStore(t *testing.T) {
 	t.Parallel()
 	const commits = 1000
-	for kind, want := range map[string]int{"private": 0, "shared": commits} {
+	for kind, want := range map[string]int{"private": 0, "counted": commits, "uncounted": commits} {
 		c, data := newContest(1, 1), volume{}
-		c.private = kind == "private"
+		c.private, c.uncounted = kind == "private", kind == "uncounted"
 		n := c.serveVolume(data, 0)
 		c.heal()
 		backup := maps.Clone(data)

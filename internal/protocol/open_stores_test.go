@@ -48,35 +48,9 @@ func TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows(t *testing.T) {
 			t.Error("the store lacks a part that may commit, and begins work")
 		}
 	}
-	t.Run("a store that may fail over, whether or not it counts that", func(t *testing.T) { story(t, false, true) })
+	t.Run("a store that can fail over", func(t *testing.T) { story(t, false, true) })
 	t.Run("an embedded one", func(t *testing.T) {
 		withAndWithout(t, "open-13", func(t *testing.T, away bool) { story(t, true, away) })
-	})
-}
-
-// The same part is lost under a process that runs on. Only its store's count can tell it so.
-func TestNoWorkBeginsAfterAFailoverThatLostAVote(t *testing.T) {
-	withAndWithout(t, "open-13", func(t *testing.T, uncounted bool) {
-		c := newContest(1, 1)
-		n := c.serveVolume(volume{}, 0)
-		p := n.Machine.(*participant.Participant)
-		c.heal()
-		c.open(showable.ID.Epoch)
-		c.offer(c.acceptors[0], n, showable)
-		p.Prepared(c.now, showable, nil)
-		p.Tick(c.now)
-		if p.Synced(c.now); !c.untilAYes() {
-			t.Fatal("there is no vote")
-		}
-		c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
-		c.isolate(c.acceptors[0])
-		if c.accept(showable, c.acceptors[0]); !uncounted {
-			p.FailedOver()
-		}
-		c.runAmong(3*time.Second, c.acceptors[1:])
-		if began, _ := c.offer(c.acceptors[1], n, nthPart(2)); began {
-			t.Error("the store lacks a part that may commit, and begins work")
-		}
 	})
 }
 

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,11 +58,12 @@ func (c *contest) stopsFor(n *contestant, part protocol.Part) bool {
 func TestAWordCoversWhatTheStoreLackedThenAndNoLaterLoss(t *testing.T) {
 	t.Parallel()
 	for _, story := range []string{
-		"it serves", "it restarts", "it restarts without the word", "the acceptors restart",
-		"it has failed over", "its store was out of reach", "it is starting",
+		"it serves", "its store counts no failovers", "it restarts", "it restarts without the word", "the acceptors restart",
+		"it has failed over", "its store was out of reach", "it is starting", "it is starting, and its store counts no failovers",
 	} {
 		for i := range uint32(4) {
 			c, round, later := newContest(1, 1), i/2, i%2 == 1
+			c.uncounted = strings.HasSuffix(story, "counts no failovers")
 			n, part, after := c.restore(c.acceptors)
 			if later {
 				part = after
@@ -72,7 +74,7 @@ func TestAWordCoversWhatTheStoreLackedThenAndNoLaterLoss(t *testing.T) {
 				}
 				c.restart(n)
 			}
-			if story == "it is starting" {
+			if strings.HasPrefix(story, "it is starting") {
 				c.storeTime = time.Millisecond
 				c.restart(n)
 				c.heal()

@@ -66,6 +66,7 @@ func (w *world) addReplica(s *store) {
 	r.Services = []string{s.name}
 	r.RequireClaim(func(b protocol.Binding, _ bool) { log.Panicf("%s has a rival: %+v", s.name, b) })
 	r.RequireMarks(r)
+	r.CountsFailovers()
 	r.begin(n, r.Participant)
 	r.Claim(s.id, 0)
 	w.hosts = append(w.hosts, r)

@@ -13,9 +13,11 @@ type failover struct {
 	former     protocol.Epoch // its last mark before, whose count it may not have posted
 }
 
-// OwnsItsData promises that nothing can replace the store's data while the process runs. It is then not asked about every
-// commit, and shows only the parts that claim keys; see watch.go and shown.go.
-func (p *Participant) OwnsItsData() { p.sharing.private = true }
+// CountsFailovers promises that [Participant.FailedOver] will be called.
+func (p *Participant) CountsFailovers() { p.sharing.counted = true }
+
+// OwnsItsData also promises that nobody else can write to the store. It is then not asked about every commit; see watch.go.
+func (p *Participant) OwnsItsData() { p.sharing.counted, p.sharing.private = true, true }
 
 // FailedOver says that the store's calls have begun to reach another server. It must come before the result of any that did.
 func (p *Participant) FailedOver() {

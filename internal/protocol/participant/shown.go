@@ -38,8 +38,10 @@ type showings struct {
 	inOrder []*showing // those that have waited, or that a report may need again
 }
 
-// showsEveryPart is true of a store that may fail over, and so lose its last parts in an ordinary fault.
-func (p *Participant) showsEveryPart() bool { return p.sharing != nil && !p.sharing.private }
+// showsEveryPart is true of a store that can fail over, and so lose its last parts in an ordinary fault.
+func (p *Participant) showsEveryPart() bool {
+	return p.sharing != nil && p.sharing.counted && !p.sharing.private
+}
 
 // doubtsAShownPart reports whether such a store lacks a part whose vote may be with an acceptor that is away.
 func (p *Participant) doubtsAShownPart() bool {
@@ -53,7 +55,7 @@ func (p *Participant) doubtsAShownPart() bool {
 
 // unshown begins to show a durable part if it must be, and returns nil if it need not wait for that. local may be nil.
 func (p *Participant) unshown(part protocol.Part, roster protocol.Roster, local *localPart) *showing {
-	if local != nil && (local.mayVote || local.tx.outcome != protocol.Undecided) || p.sharing == nil {
+	if local != nil && (local.mayVote || local.tx.outcome != protocol.Undecided) || p.sharing == nil || !p.sharing.counted {
 		return nil
 	}
 	sh := p.showing[part]
@@ -135,11 +137,8 @@ func (p *Participant) votePrepared(s *localPart) {
 		p.cast(s, protocol.Vote{Cause: protocol.Abandoned})
 		return
 	}
-	unvetted := p.unvetted(s)
 	if sh := p.unshown(s.part(), s.tx.roster, s); sh != nil {
 		sh.vote = s
-		return
-	} else if unvetted {
 		return
 	}
 	p.cast(s, protocol.Vote{Prepared: true, Result: s.result})

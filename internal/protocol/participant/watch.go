@@ -56,7 +56,6 @@ func (p *Participant) askRoutinely(a protocol.AcceptorID, position uint64) {
 	s.askAgain(l)
 	if l.routine, l.offered = true, position; alone {
 		s.post.Version++
-		s.post.Awaited = s.post.Awaited || len(s.vetting.asked) > 0
 		p.Send(a, s.postFor(a))
 	} else {
 		s.changed = true
