@@ -22,9 +22,9 @@ func withAndWithout(t *testing.T, id string, story func(t *testing.T, trigger bo
 
 // The coordinator has the vote, accepts the commit, and is cut off. The store loses the part, which claims no key.
 func TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows(t *testing.T) {
-	story := func(t *testing.T, private, away bool) {
+	story := func(t *testing.T, kind string, away bool) {
 		c := newContest(1, 1)
-		c.private = private
+		c.private, c.uncounted = kind == "private", kind == "uncounted"
 		voter := c.serveVolume(volume{}, 0)
 		p := voter.Machine.(*participant.Participant)
 		c.heal()
@@ -48,9 +48,12 @@ func TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows(t *testing.T) {
 			t.Error("the store lacks a part that may commit, and begins work")
 		}
 	}
-	t.Run("a store that can fail over", func(t *testing.T) { story(t, false, true) })
+	t.Run("a store that can fail over", func(t *testing.T) { story(t, "counted", true) })
 	t.Run("an embedded one", func(t *testing.T) {
-		withAndWithout(t, "open-13", func(t *testing.T, away bool) { story(t, true, away) })
+		withAndWithout(t, "open-13", func(t *testing.T, away bool) { story(t, "private", away) })
+	})
+	t.Run("one that counts no failovers", func(t *testing.T) {
+		withAndWithout(t, "open-13", func(t *testing.T, away bool) { story(t, "uncounted", away) })
 	})
 }
 
