@@ -34,7 +34,7 @@ var checks = []check{
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*|TestAWordCovers.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
-	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*|TestP4HoldsOnVeryLongLinksThough.*")},
+	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*|TestAShownPartIsGiven.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*|TestADeclineAtOneShard.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},

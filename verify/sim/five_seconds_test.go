@@ -182,3 +182,19 @@ func TestALookupIsAnsweredInTimeThoughTheOnlyDiskInReachThatKnewOfItIsLost(t *te
 		}
 	})
 }
+
+// A vote that is shown first takes two round trips, and here the deadline alone would allow it less. A ballot for every
+// transaction would leave no time for a coordinator's death.
+func TestAShownPartIsGivenTimeForItsVote(t *testing.T) {
+	playAsDeployed(t, func(p *plan) { p.link.Delay, p.claims = 300*ms, true }, func(w *world) {
+		tx := w.submitNow(w.mint(w.clients[0].epochs[0], w.services[:2]))
+		w.runFor(settleTime)
+		var ballots uint64
+		for _, a := range w.acceptors {
+			ballots += a.boot.Acceptor.Status().Stats.Ballots
+		}
+		if tx.saved != protocol.Committed || ballots > 0 {
+			t.Errorf("with nothing down, it is %v after %d higher ballots", tx.saved, ballots)
+		}
+	})
+}
