@@ -228,7 +228,6 @@ func TestACancellationIsFinishedByRunningItAgain(t *testing.T) {
 }
 
 func TestAServiceThatWasRevokedByItsFileCanBeRemovedAfterARotation(t *testing.T) {
-	knownbug.Fails(t, "guard-2103")
 	s := newShell(t)
 	s.found(1)
 	const authority, status = " --authority c/authority.toml", "status -p c/admin.toml"

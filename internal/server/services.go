@@ -53,19 +53,19 @@ func readServices(dir *directory) (*servicesFile, error) {
 }
 
 // names leaves out a service that has been revoked as a holder, which is how an operator is rid of one.
-func (s *servicesFile) names(revoked func(key string) bool) []string {
+func (s *servicesFile) names(revoked func(name, key string) bool) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.keys, func(_, key string) bool { return revoked(key) })
+	maps.DeleteFunc(s.keys, revoked)
 	return slices.Sorted(maps.Keys(s.keys))
 }
 
 // isRevoked reports whether the next start will leave a service out.
-func (s *servicesFile) isRevoked(name string, revoked func(key string) bool) bool {
+func (s *servicesFile) isRevoked(name string, revoked func(name, key string) bool) bool {
 	s.mu.Lock()
 	key, ok := s.keys[name]
 	s.mu.Unlock()
-	return ok && revoked(key)
+	return ok && revoked(name, key)
 }
 
 func (s *servicesFile) has(name string) bool {

@@ -105,10 +105,13 @@ func (s *server) revoked(keyAndTerm string) bool {
 }
 
 // holderRevoked is like revoked, but leaves out a key that was revoked by itself, since its holder may have another.
-func (s *server) holderRevoked(keyAndTerm string) bool {
+func (s *server) holderRevoked(service, keyAndTerm string) bool {
 	trust, _ := s.keyring.Trust()
 	key, term := pki.SplitTerm(keyAndTerm)
-	return trust.Revokes(cmp.Or(term, key)) // without a term, as for an external certificate, the key stands for its holder
+	if term == "" { // as for an external certificate, whose key stands for its holder
+		return trust.Revokes(key)
+	}
+	return trust.Revokes(term) || trust.RevokesFormer(term, pki.Identity{Role: pki.RoleService, Name: service}.Holder())
 }
 
 // Trust implements [admin.Source].
