@@ -18,7 +18,7 @@ var keyScenarios = []scenario{
 	{"steps-lost-after-word", retryingKeys(withBookings), lostAfterWord},
 }
 
-// keepingKeys keeps them through three of a service's sweeps, which come once a minute, and outcomes for only five seconds.
+// keepingKeys keeps them through three minutes of a service's sweeps, and outcomes for only five seconds.
 func keepingKeys(s settings) settings {
 	s = withLateKeys(s)
 	s.Rate, s.Retention, s.KeyRetention = 60, 5*time.Second, 190*time.Second
