@@ -85,9 +85,12 @@ const (
 	// leaseCheckInterval is the least time between two searches for work whose lease has run out.
 	leaseCheckInterval = 50 * time.Millisecond
 
-	// Claims are expired this often, and kept this much longer than the retention, which for an
-	// outcome begins only when its epoch closes.
-	claimExpiryInterval = time.Minute
+	// Claims are kept this much longer than the retention, which for an outcome begins only when its epoch closes.
+	claimGrace = time.Minute
+
+	// Claims are expired this often. A replica of a SQL store dates and drops them only if no other has advanced the store's
+	// clock since its last turn. One of 28b0bb78, which would keep keys too briefly, has a turn each minute, so we must have two in less.
+	claimExpiryInterval = 20 * time.Second
 )
 
 // A participant logs at most so many lines about single parts in each interval (warnings.go).

@@ -209,7 +209,7 @@ func (h *Host) maintain(ctx context.Context) {
 			if h.store == nil || r == 0 { // no acceptor has said yet
 				break
 			}
-			kept := steps.Retentions{Cluster: r + claimExpiryInterval, Keys: max(h.p.cfg.KeyRetention, 0)}
+			kept := steps.Retentions{Cluster: r + claimGrace, Keys: max(h.p.cfg.KeyRetention, 0)}
 			if err := h.p.guard(func() error { return h.store.ExpireClaims(kept.Attach(ctx)) }); err != nil && ctx.Err() == nil {
 				h.p.logger.Warn("could not drop old idempotency keys and results; trying again", "err", err)
 			}

@@ -35,6 +35,10 @@ func checkStragglers(t *testing.T, old, current build) {
 			story(t, old, current, true)
 		})
 	}
+	t.Run("a new replica dates an old one's keys", func(t *testing.T) {
+		t.Parallel()
+		newReplicaDatesAKey(t, old, current)
+	})
 }
 
 // upgraded starts the acceptors and clients, and a database for each service that is given. This process serves the others.
@@ -114,7 +118,23 @@ func oldReplicaFinishesAPart(t *testing.T, old, current build, partIsNew bool) {
 	})
 }
 
-// A replica expires keys only once a minute, so a session stands for the old one, with that build's statements.
+// The old replica starts first, so at equal intervals it would be the one to advance the store's clock, and to date keys.
+func newReplicaDatesAKey(t *testing.T, old, current build) {
+	b := upgraded(t, old, current, false, map[localdb.Kind][]string{localdb.Postgres: {"postgres"}})
+	b.start("postgres-0", old, false)
+	b.await("the cluster", b.whole)
+	b.place(order.Order{Ref: "retried", KeptAt: "postgres"})
+	b.start("postgres-1", current, false)
+	var ahead int64
+	b.awaitWithin(3*patience, "the key to be dated", func(ctx context.Context) error {
+		return b.databases["postgres"].QueryRowContext(ctx, `SELECT max(stamp) - (SELECT max(micros) FROM keelwright_clock) FROM keelwright_claim`).Scan(&ahead)
+	})
+	if kept := time.Duration(ahead) * time.Microsecond; kept < 23*time.Hour {
+		t.Errorf("the key will be kept for %v beyond the cluster's retention", kept)
+	}
+}
+
+// No new replica gets to the key first. An old one expires keys only once a minute, so a session stands for it, with that build's statements.
 func oldReplicaKeepsAKey(t *testing.T, old, current build, savedByOld bool) {
 	b := upgraded(t, old, current, savedByOld, map[localdb.Kind][]string{localdb.Postgres: {"postgres"}})
 	b.start("postgres-0", current, false)
