@@ -34,6 +34,8 @@ type sharding struct {
 	kept    atomic.Bool   // once that has made its first round
 	guarded atomic.Bool   // see AwaitGuard
 
+	isNew bool // see guardIfNew
+
 	inDoubt atomic.Bool // some slot was, in its last
 
 	stamp    atomic.Uint32 // see shard_losses.go

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/shard"
@@ -43,6 +44,9 @@ func (p *Participant) keepSlots(ctx context.Context) {
 		case <-time.After(keepInterval):
 		}
 		if k.tenure.Load() == 0 {
+			if k.isNew {
+				_ = k.guardRows(p, guardWait) // for a table that has been made since. The first round reports a failure
+			}
 			continue
 		}
 		if err := p.guard(func() error { return k.round(ctx) }); err == nil {
@@ -68,22 +72,67 @@ const newShardWait = 10 * time.Second
 
 var errUnguarded = errors.New("the statement was not sent, since this new shard cannot refuse the other shards' rows until the acceptors have admitted it, and its tables are guarded")
 
+// guardIfNew comes before the participant starts, so that the program's other connections cannot write to a new shard. It passes over a store that has
+// been used: if that was given a shard's name by mistake, and is refused, it must not be left with guards that stop all its writers.
+func (s *sharding) guardIfNew(ctx context.Context, names []string) (err error) {
+	if s == nil || s.initial.Shard == 0 {
+		return nil
+	}
+	store, isOpen := s.store.(shard.OpenStore)
+	if !isOpen {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, newShardWait)
+	defer cancel()
+	attempt := func() error {
+		if had, err := s.hasHadSlot(ctx); had || err != nil {
+			return err
+		}
+		if !s.isNew { // a replica may since have asked for the identity
+			if unused, err := store.IsUnused(ctx); !unused || err != nil {
+				return err
+			}
+			s.isNew = true
+		}
+		if err := s.store.InitSlots(ctx, names[0], s.initial.Initial().Encode()); err != nil {
+			return err
+		} else if err := s.store.GuardRows(ctx); !errors.As(err, new(shard.NothingToGuard)) {
+			return err
+		}
+		return nil
+	}
+	for range newShardAttempts {
+		if err = attempt(); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("the shard was not started, since it may be new, and could not refuse the other shards' rows: %v", err)
+}
+
+// newShardAttempts allows for replicas that add the same guard together.
+const newShardAttempts = 5
+
+// hasHadSlot implies that the tables have been guarded, since no slot moves to a shard that is not.
+func (s *sharding) hasHadSlot(ctx context.Context) (bool, error) {
+	records, err := s.store.ReadSlots(ctx)
+	return slices.ContainsFunc(records, func(record []byte) bool {
+		r, _ := shard.DecodeRecord(record)
+		return r.Generation > 0
+	}), err
+}
+
 // AwaitGuard comes before a statement outside any transaction. At a shard that has never had a slot, it waits until the tables are guarded.
-// That cannot come before the admission: a store that was given a shard's name by mistake, and is refused, must not be left with guards that stop all its writers.
+// That takes the admission, since [sharding.guardIfNew] may have passed over the store, or found no table.
 func (p *Participant) AwaitGuard(ctx context.Context) error {
 	s := p.sharding
 	if s == nil || s.initial.Shard == 0 || s.guarded.Load() {
 		return nil
 	}
-	records, err := s.store.ReadSlots(ctx)
-	if err != nil {
+	if had, err := s.hasHadSlot(ctx); err != nil {
 		return err
-	}
-	for _, record := range records {
-		if r, _ := shard.DecodeRecord(record); r.Generation > 0 { // no slot moves to a shard that is not guarded
-			s.guarded.Store(true)
-			return nil
-		}
+	} else if had {
+		s.guarded.Store(true)
+		return nil
 	}
 	for giveUp := time.After(newShardWait); ; {
 		if s.isKept() {

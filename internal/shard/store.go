@@ -27,6 +27,12 @@ type NothingToGuard struct{ Decline error }
 func (e NothingToGuard) Error() string { return e.Decline.Error() }
 func (e NothingToGuard) Unwrap() error { return e.Decline }
 
+// An OpenStore is a [Store] that other programs can write to.
+type OpenStore interface {
+	// IsUnused reports whether no service has ever asked for its identity.
+	IsUnused(ctx context.Context) (bool, error)
+}
+
 // A SharedStore is a [Store] whose ShutOutReplicas would also stop its other services.
 type SharedStore interface {
 	// SpareNeighbour lets this process hold a service's parts all the same. The store is a shard of another.

@@ -31,9 +31,10 @@ type SlotRow struct{ Key, Value []byte }
 func WithSlotCopier(c SlotCopier) Option { return func(s *settings) { s.copier = c } }
 
 var (
-	_ shard.Store  = (*Store)(nil)
-	_ shard.Work   = (*work)(nil)
-	_ shard.Outbox = (*slotTx)(nil)
+	_ shard.Store     = (*Store)(nil)
+	_ shard.OpenStore = (*Store)(nil)
+	_ shard.Work      = (*work)(nil)
+	_ shard.Outbox    = (*slotTx)(nil)
 )
 
 var slotStatements = sqlwork.SlotStatements{
@@ -64,6 +65,9 @@ func (s *Store) SpareNeighbour(service string) { s.neighbours.Add(service) }
 func (s *Store) ReadSlots(ctx context.Context) ([][]byte, error) {
 	return slotStatements.Read(ctx, s.outcomes)
 }
+
+// IsUnused is for [keelwright.Serve].
+func (s *Store) IsUnused(ctx context.Context) (bool, error) { return sqlwork.IsUnused(ctx, s.outcomes) }
 
 // SwapSlots is for [keelwright.Serve].
 func (s *Store) SwapSlots(ctx context.Context, slots shard.Range, old, record []byte) error {

@@ -15,9 +15,10 @@ import (
 )
 
 var (
-	_ shard.Store  = (*Store)(nil)
-	_ shard.Work   = (*work)(nil)
-	_ shard.Outbox = (*slotTx)(nil)
+	_ shard.Store     = (*Store)(nil)
+	_ shard.OpenStore = (*Store)(nil)
+	_ shard.Work      = (*work)(nil)
+	_ shard.Outbox    = (*slotTx)(nil)
 )
 
 // PostgreSQL lets newcomers share a row ahead of a writer that waits, so a busy slot could never be closed under
@@ -62,6 +63,15 @@ func (s *Store) ReadSlots(ctx context.Context) (records [][]byte, err error) {
 		return err
 	})
 	return records, err
+}
+
+// IsUnused is for [keelwright.Serve].
+func (s *Store) IsUnused(ctx context.Context) (unused bool, err error) {
+	err = s.outsideWork(func(db sqlwork.Querier) (err error) {
+		unused, err = sqlwork.IsUnused(ctx, db)
+		return err
+	})
+	return unused, err
 }
 
 // SwapSlots is for [keelwright.Serve].

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -44,6 +45,14 @@ func (h ShardHosts) of(service, number string) string {
 type shardStore struct {
 	*store
 	shard.Store
+}
+
+// IsUnused implements [shard.OpenStore].
+func (s *shardStore) IsUnused(ctx context.Context) (bool, error) {
+	if open, ok := s.Store.(shard.OpenStore); ok {
+		return open.IsUnused(ctx)
+	}
+	return false, nil
 }
 
 // Slots implements [shard.Work].

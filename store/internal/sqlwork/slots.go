@@ -130,6 +130,12 @@ func (s SlotStatements) Read(ctx context.Context, db Querier) ([][]byte, error) 
 	return valuesOf(ReadRows(ctx, db, s.between(slotKey(0), slotKey(shard.Slots), shard.Slots)))
 }
 
+// IsUnused is [shard.OpenStore.IsUnused]. The identity is among the floors.
+func IsUnused(ctx context.Context, db Querier) (bool, error) {
+	floors, err := ReadRows(ctx, db, `SELECT series, below FROM keelwright_floor LIMIT 1`)
+	return len(floors) == 0, err
+}
+
 // Swap is [shard.Store.SwapSlots].
 func (s SlotStatements) Swap(ctx context.Context, db Querier, slots shard.Range, old, record []byte) error {
 	_, err := db.ExecContext(ctx, fmt.Sprintf(s.Update+` SET value = `+s.Literal+` WHERE k IN (%s) AND value = `+s.Literal, record, s.keys(slots), old))

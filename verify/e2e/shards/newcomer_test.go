@@ -2,6 +2,9 @@ package shards
 
 import (
 	"context"
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,9 +18,6 @@ import (
 func TestANewShardTakesNoWriteBeforeItsTablesAreGuarded(t *testing.T) {
 	for _, way := range []string{"its own pool", "another pool"} {
 		t.Run(way, func(t *testing.T) {
-			if way == "another pool" {
-				knownbug.Fails(t, "lang-4005")
-			}
 			b := newBank(t, onServer(localdb.Postgres)).split(1)
 			branch := b.newBranch(t).(sqlBranch)
 			b.cluster.StopAcceptor(0)
@@ -58,5 +58,51 @@ func TestANewShardTakesNoWriteAfterItsFirstGuardHasFailed(t *testing.T) {
 			_, err := db.ExecContext(ctx, branch.insert(customerIn(false)+"/stray"))
 			b.wantError(err, why)
 		})
+	}
+}
+
+func TestANewShardRefusesOtherWritersFromItsStartOrDoesNotStart(t *testing.T) {
+	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
+		t.Run(string(kind), func(t *testing.T) {
+			b := newBank(t, onServer(kind))
+			b.cluster.StopAcceptor(0)
+			b.cluster.StopAcceptor(1)
+			branch := b.newBranch(t).(sqlBranch)
+			var replicas sync.WaitGroup
+			for _, store := range []keelwright.Store{branch.open(), branch.open(), branch.open()} {
+				replicas.Go(func() {
+					b.start(1, store)
+					if _, err := branch.db.Exec(branch.insert(customerIn(false))); !strings.Contains(fmt.Sprint(err), "belongs to another shard") {
+						t.Errorf("a write to a shard with no slot got %v", err)
+					}
+				})
+			}
+			if replicas.Wait(); kind != localdb.Postgres {
+				return
+			}
+
+			// A store that has been served is not new, whatever name it is given.
+			whole := b.branches[0].(sqlBranch)
+			b.start(2, whole.open())
+			must(whole.db.Exec(whole.insert(customerIn(false))))
+
+			broken := b.newBranch(t).(sqlBranch)
+			must(broken.db.Exec(`CREATE OR REPLACE FUNCTION keelwright_slot(deposits) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN no_such_function(); END'`))
+			for range 2 {
+				_, err := keelwright.Start(b.ctx(), b.cluster.ServiceProfile(service+".shard-3"), broken.open())
+				b.wantError(err, "cannot guard")
+			}
+		})
+	}
+}
+
+// The control is the test above.
+func TestADatabaseRefusesAWriteBeforeItsShardHasEverStarted(t *testing.T) {
+	t.Parallel()
+	branch := onServer(localdb.Postgres)(t).(sqlBranch)
+	knownbug.Fails(t, "lang-4005")
+	branch.open()
+	if _, err := branch.db.Exec(branch.insert(customerIn(false))); err == nil {
+		t.Error("what is to be a shard with no slot has confirmed a write")
 	}
 }
