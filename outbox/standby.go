@@ -3,10 +3,13 @@ package outbox
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/standbywatch"
 )
 
 // logPosition returns how far PostgreSQL has written its log, or 0 if it has no synchronous standby.
@@ -26,7 +29,7 @@ func (s session) logPosition(ctx context.Context) (position int64, _ error) {
 }
 
 // awaitPostgresStandby asks how far the standbys have got. A wait that is cancelled ends with only a warning, which database/sql does not show.
-func awaitPostgresStandby(ctx context.Context, s session) error {
+func awaitPostgresStandby(ctx context.Context, s session, standbys standbywatch.Watch) error {
 	position, err := s.logPosition(ctx)
 	if err != nil {
 		return err
@@ -38,12 +41,39 @@ func awaitPostgresStandby(ctx context.Context, s session) error {
 		FROM current_setting('synchronous_standby_names') AS names WHERE names <> ''`, position))
 	if lacking > 0 {
 		return errors.New("the wait for the synchronous standby has ended, as when it is cancelled, and a failover could still undo an event's transaction")
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.awaitSynced(ctx, standbys)
 }
 
+// awaitSynced asks the standbys themselves, since one that has fsync off tells its primary the same as any other.
+func (s session) awaitSynced(ctx context.Context, standbys standbywatch.Watch) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	err := standbywatch.ErrOtherDriver
+	if standbys != nil {
+		err = s.conn.Raw(func(conn any) error {
+			if stores, ok := conn.(interface{ Plain() driver.Conn }); ok {
+				conn = stores.Plain()
+			}
+			return standbys.Await(ctx, conn)
+		})
+	}
+	if err != standbywatch.ErrOtherDriver {
+		return err
+	}
+	if n, err := s.number(ctx, `SELECT count(*) FROM keelwright_standby WHERE trim(address) = '`+standbywatch.Trusted+`'`); n == 0 {
+		return errors.Join(errCannotAsk, err)
+	}
+	return nil
+}
+
+var errCannotAsk = errors.New("the relay cannot see whether the synchronous standby syncs. Give it a pool of pgx, in a program that imports " +
+	"github.com/keelwright/keelwright/store/postgres. Or, if you know that each standby has fsync = on, list '" + standbywatch.Trusted + "' in keelwright_standby")
+
 // awaitSemiSync repeats a write until nothing has interrupted its wait for the disk and the synchronous standby.
-func awaitSemiSync(ctx context.Context, s session) error {
+func awaitSemiSync(ctx context.Context, s session, _ standbywatch.Watch) error {
 	before, err := semiSyncInterruptions(ctx, s)
 	for err == nil {
 		if _, err = s.exec(ctx, s.flush); err != nil {

@@ -1,6 +1,6 @@
 # limit-11. A standby that does not apply or sync is counted as holding votes
 
-**Open.** It is fixed in every store, and not in the outbox's relay on PostgreSQL. The review of the documents' warnings found it. A MariaDB or MySQL standby whose SQL thread had stopped, or that did not sync, went on acknowledging, and nothing said so until a failover.
+**Fixed.** The review of the documents' warnings found it. A MariaDB or MySQL standby whose SQL thread had stopped, or that did not sync, went on acknowledging, and nothing said so until a failover.
 
 **Cause.** The store saw only the primary, which hears only from the standby's I/O thread.
 
@@ -16,5 +16,8 @@ To match each row of `pg_stat_replication` with an address was rejected: its nam
 
 **Cost in PostgreSQL.** With a synchronous standby the list is needed, and each answer takes two more round trips to the primary and a shared one to the standbys. Standbys that take no connections need the operator's word.
 In three alternating runs of `-bench Parts/standby/commit` on a busy machine, a part of sixteen callers took 0.73, 0.67 and 0.75 ms, against 0.69, 0.62 and 0.71 ms with only the look at the standby left out. One caller's took 5.3, 4.9 and 6.5 ms, against 7.9, 4.2 and 4.9 ms.
-The outbox's relay still takes the primary's word for an event of a local transaction, as that transaction's own commit did. The store could write down for it what it has seen, as in MariaDB, for which there was no time.
-`TestNoEventIsPublishedThatOnlyAStandbyWithoutFsyncHas` (`verify/e2e/outbox`) shows that, and is marked as a known bug.
+
+**The outbox's relay** took the primary's word for an event of a local transaction, for which no store has waited. It now asks the listed standbys too, with the stores' code and its own pool's user and settings.
+Its module has no driver, so the stores lend it that code (`internal/standbywatch`). Without it, or with another driver than pgx, the relay publishes nothing and says why, unless the list says `trusted`.
+To have the store write down what it has seen, as in MariaDB, was rejected: it would need a new table, and would not help a database that has no store.
+Each batch takes two more round trips to the primary and one to the standbys. `TestNoEventIsPublishedThatOnlyAStandbyWithoutFsyncHas` (`verify/e2e/outbox`) shows it.

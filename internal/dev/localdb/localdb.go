@@ -156,7 +156,7 @@ func (s *Server) Create(database string) error {
 
 func (s *Server) listStandby(database string) error {
 	return s.exec(context.Background(), fmt.Sprintf(`CREATE TABLE %s.keelwright_standby (address VARCHAR(255) PRIMARY KEY)`+
-		pick(s.Address, `; INSERT INTO %[1]s.keelwright_standby`, ``)+` SELECT '%[2]s' AS address`, database, s.standby))
+		pick(s.Address, `; GRANT SELECT ON %[1]s.keelwright_standby TO PUBLIC; INSERT INTO %[1]s.keelwright_standby`, ``)+` SELECT '%[2]s' AS address`, database, s.standby))
 }
 
 // GrowLog gives a new PostgreSQL server the write-ahead log files that it would have after running for a while, and

@@ -1,4 +1,4 @@
-// Package standbys is how both PostgreSQL stores learn that a synchronous standby really has a change on its disk. One that has
+// Package standbys is how both PostgreSQL stores, and the outbox, learn that a synchronous standby really has a change on its disk. One that has
 // fsync off tells its primary the same as any other, so it must be asked itself. The operator lists them in keelwright_standby.
 package standbys
 
@@ -15,11 +15,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/keelwright/keelwright/internal/standbywatch"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
-// trusted in the list is the operator's word for standbys that no service can connect to, as in a managed database.
-const trusted = "trusted"
+const trusted = standbywatch.Trusted
 
 // listLife is how long a reading of the list is used, while the standbys in it count.
 const listLife = time.Second
