@@ -14,4 +14,4 @@
 
 **Cost.** Each service must run its own relay, as the guide has always asked; a relay logs an event that waits for another. Its role needs `INSERT` on `keelwright_relay`, or else shares the first lease.
 
-**What cannot be told.** Two services that each use a pool from `sql.Open` look just like two replicas of one. Such a relay publishes every event, and any relay publishes such a pool's. So does one of 9d016a19.
+**What cannot be told.** Two services that each use a pool from `sql.Open` look just like two replicas of one. A relay [holds the events whose owner it cannot tell](sql-4104-earlier-events-have-no-owner.md) only if it sees a second service.

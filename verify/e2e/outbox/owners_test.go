@@ -1,9 +1,15 @@
 package outbox_test
 
 import (
+	"context"
+	"database/sql"
+	"fmt"
+	"log"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,7 +66,96 @@ func TestTwoServicesInOneDatabaseEachPublishTheirOwnEvents(t *testing.T) {
 	}
 }
 
-// The event is as 9d016a19 adds one, for customs.
+// An earlier release's events have no owner, as those of a pool that is not a store's have none.
+func TestAnEventOfNoKnownOwnerWaitsOnceTheDatabaseShowsASecondService(t *testing.T) {
+	logged := new(lines)
+	defer log.SetOutput(log.Writer()) // so it runs beside no other
+	log.SetOutput(logged)
+	for kind, openDB := range map[localdb.Kind]func(context.Context, string, ...keelwright.Option) (*sql.DB, *keelwright.Service, error){
+		localdb.Postgres: postgres.OpenDB, localdb.MariaDB: mysql.OpenDB} {
+		server, err := localdb.New(kind)
+		check(t, err)
+		defer server.Close()
+		for _, sign := range []string{"lease", "part"} {
+			t.Run(string(kind)+"/"+sign, func(t *testing.T) {
+				check(t, server.Create(sign))
+				cluster, ctx := keelwrighttest.New(t), keelwright.Outside(t.Context())
+				serve := func(service string) *sql.DB {
+					profile, err := os.ReadFile(cluster.ServiceProfile(service))
+					check(t, err)
+					pool, _, err := openDB(ctx, server.DSN(sign), keelwright.WithProfile(profile))
+					check(t, err)
+					t.Cleanup(func() { check(t, pool.Close()) })
+					return pool
+				}
+				commitAt := func(pool *sql.DB, service string) { // leaves the row that a part would
+					literal := map[localdb.Kind]string{localdb.Postgres: `decode('%x', 'hex')`, localdb.MariaDB: `X'%x'`}[kind]
+					_, err := pool.ExecContext(ctx, fmt.Sprintf(`INSERT INTO keelwright_fence (part, vetoed) VALUES (`+literal+`, FALSE)`, strings.Repeat("a", len(keelwright.ID{}))+service))
+					check(t, err)
+				}
+				plain, err := server.Open(sign)
+				check(t, err)
+				defer plain.Close()
+				nameless, err := outbox.Open(ctx, plain)
+				check(t, err)
+				pool := serve("billing")
+				box, err := outbox.Open(ctx, pool)
+				check(t, err)
+				commitAt(plain, "billing")
+
+				var billing, other broker
+				add(t, plain, nameless, outbox.Event{Topic: "booked", Key: "alone"})
+				stop := relay(box, billing.publish)
+				billing.await(t, "alone", 1, 30*time.Second)
+
+				if sign == "part" {
+					commitAt(plain, "customs")
+				} else {
+					_, err = outbox.Open(ctx, serve("customs"))
+					check(t, err)
+				}
+				add(t, plain, nameless, outbox.Event{Topic: sign, Key: "doubtful"})
+				add(t, plain, nameless, outbox.Event{Topic: "cleared", Key: "customs"})
+				check(t, box.Add(ctx, pool, outbox.Event{Topic: "booked", Key: "own"}))
+				billing.await(t, "own", 1, 30*time.Second)
+				stop()
+				check(t, box.Add(ctx, pool, outbox.Event{Topic: "booked", Key: "own"}))
+				stop = relay(nameless, other.publish)
+				time.Sleep(300 * time.Millisecond)
+				if stop(); len(billing.payloads("doubtful"))+len(other.payloads("doubtful"))+len(other.payloads("own")) > 0 {
+					t.Fatal("a relay has published an event that may be another service's")
+				}
+
+				_, err = plain.Exec(regexp.MustCompile(`topic=` + sign + `.*"(INSERT.*)"`).FindStringSubmatch(logged.take())[1]) // which billing's relay gave
+				check(t, err)
+				defer relay(box, billing.publish)()
+				if billing.await(t, "doubtful", 1, 30*time.Second); len(billing.payloads("customs")) > 0 {
+					t.Error("the word for one topic has released another")
+				}
+			})
+		}
+	}
+}
+
+type lines struct {
+	sync.Mutex
+	text strings.Builder
+}
+
+func (l *lines) Write(p []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *lines) take() string {
+	l.Lock()
+	defer l.Unlock()
+	defer l.text.Reset()
+	return l.text.String()
+}
+
+// The event is as 9d016a19 adds one, for customs, of which the database has no other trace.
 func TestNoRelayTakesAnEventThatAnotherServiceLeftBeforeItsUpgrade(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, "sql-4104")
