@@ -65,6 +65,7 @@ func TestANewShardRefusesOtherWritersFromItsStartOrDoesNotStart(t *testing.T) {
 	for _, kind := range []localdb.Kind{localdb.Postgres, localdb.MariaDB} {
 		t.Run(string(kind), func(t *testing.T) {
 			b := newBank(t, onServer(kind))
+			b.add()
 			b.cluster.StopAcceptor(0)
 			b.cluster.StopAcceptor(1)
 			branch := b.newBranch(t).(sqlBranch)
