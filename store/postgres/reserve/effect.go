@@ -92,6 +92,9 @@ func (e *effect) Root() string { return rootOf(e.regclass()) }
 // Tree is [treeOf] the table.
 func (e *effect) Tree() string { return treeOf(e.regclass()) }
 
+// TreeOf is [treeOf].
+func (*effect) TreeOf(oid string) string { return treeOf(oid) }
+
 // Origin is [effect.OriginIn] the table, and RowsOrigin in the table or partition which has the row t.
 func (e *effect) Origin() string     { return e.OriginIn(e.regclass()) }
 func (e *effect) RowsOrigin() string { return e.OriginIn("t.tableoid") }

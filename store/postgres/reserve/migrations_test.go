@@ -12,6 +12,10 @@ import (
 const dropTypesGuard = `DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname), ';'), '') FROM pg_constraint
 	WHERE connamespace = current_schema()::regnamespace AND conrelid <> 0 AND starts_with(conname, 'keelwright_guard_pin')); END $$;`
 
+// dropDomains leaves no trace of when this release first guarded a table.
+const dropDomains = `DO $$ BEGIN EXECUTE (SELECT 'DROP DOMAIN ' || string_agg(typname, ', ') FROM pg_type
+	WHERE typnamespace = current_schema()::regnamespace AND typname ~ '^keelwright_guard_pin.*_types$'); END $$;`
+
 func claimAndTake(hold *reserve.Hold, id string) { claimQuay(hold, id); hold.Take(quayRoom, 3, 2) }
 
 // noOrigin makes such a part one of 28b0bb78, which saved none.
@@ -19,7 +23,7 @@ const noOrigin = `UPDATE keelwright_reserved SET effects = ARRAY['{"claim quays(
 
 func TestAnEarlierReleasesPartUndoesNothingInANewerTable(t *testing.T) {
 	t.Parallel()
-	for _, row := range []string{`(1, 10)`, `(2, 10)`} {
+	for _, row := range []string{`(1, 10)`, `(2, 10)`, `(1, 10);` + noOrigin, `(2, 10);` + noOrigin} { // those last are then written again
 		h := emptyHarbor(t)
 		h.Do(quayTable, `INSERT INTO quays VALUES (2, 10)`)
 		h.serve(claimAndTake, quays, quayRoom)
@@ -60,6 +64,32 @@ func TestAnAbortSparesAChildThatIsOlderThanItsClaim(t *testing.T) {
 	}
 }
 
+func TestAnAbortSparesAnOrphanThatTheServiceCannotSee(t *testing.T) {
+	const hide = `ALTER TABLE fees ENABLE ROW LEVEL SECURITY;`
+	for name, c := range map[string]struct{ tables, lacking, change string }{
+		"no right to read it": {feeTable, "SELECT ON fees", ""},
+		"row security":        {feeTable + ";" + hide, "TRUNCATE ON fees", ""},
+		"a partition, in which it would be changed": {`CREATE TABLE fees (quay int REFERENCES quays ON DELETE SET NULL) PARTITION BY LIST (quay);
+			CREATE TABLE all_fees PARTITION OF fees DEFAULT`, "SELECT ON fees, all_fees", ""},
+		"its parent's table has been rewritten": {feeTable, "TRUNCATE ON fees", `VACUUM FULL quays`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := emptyHarbor(t)
+			h.Do(quayTable, c.tables, `SET LOCAL session_replication_role = replica; INSERT INTO fees VALUES (1)`)
+			h.actAsClerk(c.lacking, quays)
+			h.serve(claimQuay, quays)
+			h.ok(h.send(1, "1"), h.send(2, "2"))
+			h.Do(c.change + ";")
+			h.ok(h.abort(2)) // the control
+			h.want(h.abort(1), errFailed, "had no parent")
+			h.wantNumber(`SELECT count(quay) FROM fees`, 1)
+			h.Do(`DELETE FROM fees`)
+			h.ok(h.abort(1))
+		})
+	}
+}
+
 // A part has claimed quay 1, and perhaps taken 3 of the 10 at quay 2. A change that is refused does no harm.
 func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
 	const offAndOn = `ALTER TABLE quays DISABLE TRIGGER USER; ALTER TABLE quays ENABLE TRIGGER USER`
@@ -73,8 +103,8 @@ func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
 		"triggers were off for a moment, take":  {claimAndTake, "open-16", "", offAndOn},
 
 		"keys were rewritten under an earlier release's part": {claimAndTake, "", noOrigin, `ALTER TABLE quays ALTER id TYPE int USING id - 1`},
-		"the table was replaced under an earlier release's part": {claimAndTake, "open-4", noOrigin,
-			`DROP TABLE quays;` + quayTable + `; INSERT INTO quays VALUES (1, 10);` + noOrigin}, // and the part was then written again
+		"the table was replaced under an earlier release's part": {claimAndTake, "open-4", noOrigin, // which was then written again, all before the upgrade
+			`DROP TABLE quays;` + dropDomains + quayTable + `; INSERT INTO quays VALUES (1, 10);` + noOrigin},
 		// Its routines tell the guards nothing.
 		"an earlier release has made its routines": {claimAndTake, "", "", `DO $$ BEGIN EXECUTE (
 			SELECT regexp_replace(pg_get_functiondef(oid), 'keelwright[.](part|changing)', 'keelwright.unused', 'g') FROM pg_proc
