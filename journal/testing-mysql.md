@@ -22,7 +22,7 @@ One that is built from pieces as it runs is not seen, and does what it does unde
 
 MySQL's parser takes a format of 63 bits, and InnoDB keeps 32. So a name that is read back from the binary log can be greater than any that a prepared transaction is recovered under.
 Sixty *committed* transactions with the format 2^40 made a crash lose 40 of our 60 votes, and 54 of 60 under plain XA. No greater name helps, since ours is cut to 32 bits, and [the least ones only move the bug](bugs/open-10-another-programs-long-format.md).
-Nor can the store refuse, since such a transaction can begin and end after the vote.
+The store refuses work once it has seen such a transaction, but one can begin and end after the vote.
 
 ## What held
 

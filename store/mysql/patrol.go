@@ -13,7 +13,7 @@ import (
 
 const stallCheckInterval = 500 * time.Millisecond
 
-// startPatrol begins a check that no call waits for. If it fails, it is made again at its next turn.
+// startPatrol begins the checks that no call waits for. If one fails, it is made again at its next turn.
 func (s *Store) startPatrol() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -22,6 +22,13 @@ func (s *Store) startPatrol() {
 		for sqlstore.Sleep(ctx, stallCheckInterval) == nil {
 			ctx, cancel := s.watch.Bound(ctx)
 			_ = s.endStalled(ctx, began)
+			cancel()
+		}
+	})
+	running.Go(func() {
+		for sqlstore.Sleep(ctx, longFormatInterval) == nil {
+			ctx, cancel := s.watch.Bound(ctx)
+			_ = s.watchForLongFormats(ctx)
 			cancel()
 		}
 	})

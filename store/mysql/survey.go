@@ -27,6 +27,8 @@ type survey struct {
 	fragile map[string]string // by quoted name, the tables that a prepared transaction would spoil, and how
 	code    code
 
+	hasLongFormat bool // which is then its risk
+
 	judged      sync.Map // see judge
 	judgedBytes atomic.Int64
 }
@@ -130,6 +132,9 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	}
 	if r.holds(s.flavor.filterTable) {
 		r.problems = append(r.problems, s.flavor.check(server{filtered: true}))
+	}
+	if seen := s.longFormat.Load(); seen != nil {
+		r.risk, r.hasLongFormat = seen.refusal, true
 	}
 	r.checkLocksShow()
 	r.readCode()
