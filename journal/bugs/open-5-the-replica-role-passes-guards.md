@@ -12,13 +12,13 @@
 For a table that refers to a claim, `Migrate` insists, and gives the owner's statement, since data could be lost. For the others it leaves a table that its role does not own as it was. A commit can then still be kept waiting, as in [sql-52](sql-52-the-application-blocks-an-outcome.md).
 
 A child with no parent at all is not refused, since a bulk load needs that, and a subscription applies a statement's rows one by one. A `NOT VALID` key leaves such orphans too. If the parent was then claimed and aborted, `ON DELETE CASCADE` deleted a committed row.
-Now an abort first looks for a child that its part did not write, by the rows' transaction ids (`spare orphans`, in `effects.sql`). If there is one, the part stays held, and the service logs the remedy. To look before each vote was rejected, since it would scan any child table with no index.
+Now such an abort is not applied: the part stays held, and the service logs the remedy. To look before each vote was rejected, since it would scan any child table with no index.
+A part that has run no trigger and no `Custom` has no child of its own left, so the server counts what its deletion cascades to, and that must be nothing (`cascades`, in `effects.sql`). That needs no right to read the child.
+Any other part looks for a child that is older than its step, by the rows' transaction ids (`spare orphans`).
 
-That look needs the right to read the child's rows, and the parent's table as it was at the claim. So the abort also has the server count the rows that its deletion changes in those tables (`unread referrers`), and is undone if there are any.
-The count is skipped only for a table that the service can read, in a part that has run a trigger or a `Custom`, since those may be its own rows. If such code writes a child that row security hides, the part now fails before its vote, and asks for the right to read it.
-
-**What is left.** In a part that has run such code, an orphan looks like its own row if it was written while the batch was committing, or if the parent's table has been rewritten or restored since. To hold every such abort was rejected, since a restore or an upgrade would then leave each for an operator.
-With `track_counts = off` there is no count.
+**What is left.** That second look flags only what cannot be the part's own, since a mistake holds an abort for good, as in [lang-5001](lang-5001-an-own-child-was-taken-for-an-orphan.md) and [lang-5002](lang-5002-the-look-for-orphans-read-too-much.md).
+So it misses an orphan that the service may not read, or that is under row security, or was written while the batch was committing. It misses all of them once the claimed row, its table or its entry in the log has been written again.
+The count was tried for those parts too, and would refuse those whose own code writes a child that the service cannot see. There is no count with `track_counts = off`, or in a table that has a trigger for each statement.
 
 For a table of another owner, take two runs that are the same until the vote. In one, a writer in the replica role then deletes the parent. No code of the store's can run in that session, so it could only refuse every `Insert` beforehand.
 That was not done: it would stop every service that has the documented grants, and again after each `ENABLE TRIGGER`, as in [sql-3105](sql-3105-a-childs-triggers-kept-the-store-from-opening.md), to prevent a wait that loses nothing.
@@ -26,4 +26,4 @@ That was not done: it would stop every service that has the documented grants, a
 **Tests.** `TestAHeldInsertKeepsItsKeyAndItsParentInEveryReplicationRole`, `TestAnAbortSparesAChildThatIsOlderThanItsClaim`, `TestAnAbortSparesAnOrphanThatTheServiceCannotSee` and `TestTheApplicationNeitherChangesNorRefersToAClaimedRow` (`store/postgres/reserve`).
 `TestAHeldInsertKeepsAParentOfAnotherOwnerFromTheReplicaRole` shows what remains, and is marked as a known bug.
 
-**Cost.** A load in the replica role pays for the guards as any other does. A claim's abort reads each table that it could cascade to once more, and asks the catalog for them twice.
+**Cost.** A load in the replica role pays for the guards as any other does. A claim's abort asks the catalog for the tables that it could cascade to, and reads each once more if the part has run the application's code.

@@ -90,6 +90,37 @@ func TestAnAbortSparesAnOrphanThatTheServiceCannotSee(t *testing.T) {
 	}
 }
 
+func TestAnAbortIsAppliedIfItWouldCascadeToNoOrphan(t *testing.T) {
+	const (
+		function = `CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS `
+		onClaim  = `; CREATE TRIGGER act AFTER INSERT ON quays FOR EACH ROW EXECUTE FUNCTION act();`
+		idle     = function + `'BEGIN RETURN NULL; END'` + onClaim
+		policy   = `ALTER TABLE fees ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON fees USING (quay::text = current_setting('app.tenant'));`
+		archive  = `CREATE TABLE old_fees () INHERITS (fees); INSERT INTO old_fees VALUES (1);`
+	)
+	for name, setUp := range map[string]string{
+		"its own child is older than its row's last version": function + `'BEGIN INSERT INTO fees VALUES (NEW.id);
+			BEGIN UPDATE quays SET n = n + 1 WHERE id = NEW.id; EXCEPTION WHEN check_violation THEN END; RETURN NULL; END'` + onClaim,
+		"a policy that fails":                policy,
+		"a policy that fails, and a trigger": policy + idle,
+		"an heir":                            archive,
+		"an heir, and a trigger":             archive + idle,
+		"a table that refers to itself":      `ALTER TABLE quays ADD next int REFERENCES quays ON DELETE CASCADE`,
+		"a trigger for each statement": `INSERT INTO fees VALUES (NULL);` + function + `'BEGIN UPDATE fees SET quay = NULL WHERE quay IS NULL; RETURN NULL; END';
+			CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := emptyHarbor(t)
+			h.Do(quayTable, feeTable, setUp)
+			h.actAsClerk("TRUNCATE ON fees", quays)
+			h.serve(claimQuay, quays)
+			h.ok(h.send(1, "1"), h.abort(1))
+			h.wantNumber(`SELECT count(*) FROM quays`, 0)
+		})
+	}
+}
+
 // A part has claimed quay 1, and perhaps taken 3 of the 10 at quay 2. A change that is refused does no harm.
 func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
 	const offAndOn = `ALTER TABLE quays DISABLE TRIGGER USER; ALTER TABLE quays ENABLE TRIGGER USER`
