@@ -31,7 +31,7 @@ type sharding struct {
 	uses    sync.Map      // from *openWork to *slotUse
 
 	risen   chan struct{} // wakes keepSlots when the tenure changes
-	kept    atomic.Bool   // once that has made its first round
+	kept    atomic.Bool   // once a round of that has let it be ready
 	guarded atomic.Bool   // see AwaitGuard
 
 	isNew bool // see guardIfNew

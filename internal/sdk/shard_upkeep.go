@@ -27,6 +27,7 @@ type slotKeeper struct {
 	*sharding
 	p           *Participant
 	warned      string // the latest warning
+	serves      bool   // it has slots, and none is in doubt. Any other shard is not ready until it refuses every write
 	closedSince map[shard.Record]time.Time
 }
 
@@ -49,13 +50,14 @@ func (p *Participant) keepSlots(ctx context.Context) {
 			}
 			continue
 		}
-		if err := p.guard(func() error { return k.round(ctx) }); err == nil {
+		err := p.guard(func() error { return k.round(ctx) })
+		if err == nil {
 			k.warned = ""
 		} else if ctx.Err() == nil && err.Error() != k.warned {
 			k.warned = err.Error()
 			p.logger.Warn("the shard could not update its slots, or guard their rows; trying again", "err", err)
 		}
-		if !k.kept.Swap(true) {
+		if (err == nil || k.serves || errors.As(err, new(shard.NothingToGuard))) && !k.kept.Swap(true) {
 			p.runner.Turn(nil) // in which it may say that it is ready
 		}
 	}
@@ -160,12 +162,16 @@ func (p *Participant) AwaitGuard(ctx context.Context) error {
 
 func (k *slotKeeper) round(ctx context.Context) error {
 	tenure, closed, servesAll := k.tenure.Load(), map[shard.Record]time.Time{}, true
-	inDoubt := false
-	defer func() { k.inDoubt.Store(inDoubt) }()
+	inDoubt, ownsAny := false, false
+	defer func() {
+		k.inDoubt.Store(inDoubt)
+		k.serves = ownsAny && !inDoubt
+	}()
 	err := k.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) {
 		// A later tenure means that this process is the one which is behind.
 		restored := r.Phase.Owned() && r.Tenure < tenure
 		inDoubt = inDoubt || restored || r.Phase == shard.Doubted
+		ownsAny = ownsAny || r.Phase.Owned()
 		servesAll = servesAll && r.Phase == shard.Open && !restored
 		if restored || r.Phase != shard.Closed && r.Phase != shard.Drained {
 			return shard.Doubted, restored

@@ -66,6 +66,47 @@ const findUnguarded = `SELECT count(*), to_regprocedure(quote_ident(current_sche
 
 // GuardRows is for [keelwright.Serve].
 func (s *Store) GuardRows(ctx context.Context) error {
+	if err := s.addGuards(ctx); err != nil {
+		return err
+	}
+	return s.guardReplicaRole(ctx)
+}
+
+// guardReplicaRole has the guards run in every session. Only a table's owner can.
+func (s *Store) guardReplicaRole(ctx context.Context) error {
+	var look pgx.Batch
+	var statement string
+	var owns bool
+	var ours, theirs []string
+	eachRow(look.Queue(`SELECT format('ALTER TABLE %s ENABLE ALWAYS TRIGGER keelwright_slot_guard', c.oid::regclass), pg_has_role(c.relowner, 'USAGE') FROM `+shardedTables+`
+		AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'keelwright_slot_guard' AND tgenabled = 'O')`), []any{&statement, &owns}, func() error {
+		if owns {
+			ours = append(ours, statement)
+		} else {
+			theirs = append(theirs, statement)
+		}
+		return nil
+	})
+	if err := s.durably(ctx, &look); err != nil {
+		return err
+	}
+	for _, statement := range ours {
+		var alter pgx.Batch
+		alter.Queue(limitLockWait)
+		alter.Queue(statement)
+		if err := s.durably(ctx, &alter); isConflict(err) {
+			return sqlwork.ErrTableKept
+		} else if err != nil {
+			return err
+		}
+	}
+	if theirs != nil {
+		return keelwright.Decline("it cannot guard its tables against the replica role until their owner has run: %s", strings.Join(theirs, "; "))
+	}
+	return nil
+}
+
+func (s *Store) addGuards(ctx context.Context) error {
 	var look pgx.Batch
 	var declared int
 	var hasFunction bool

@@ -239,3 +239,48 @@ func TestThePostgresGuardFindsWhatTheStoreFindsOrIsNotAdded(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPostgresShardRefusesAnotherShardsRowInTheReplicaRole(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	b.moveOnce()
+	first := b.branches[0].(sqlBranch)
+	const asReplica = `SET LOCAL session_replication_role = replica;`
+	must(first.db.Exec(asReplica + first.insert(customerIn(false))))
+	_, err := first.db.Exec(asReplica + first.insert(customerAt(shard.Slots)))
+	b.wantError(err, "belongs to another shard")
+
+	// A role that does not own the table gives the statement for the one that does.
+	third := b.newBranch(t).(sqlBranch)
+	must(third.db.Exec(`CREATE ROLE clerk LOGIN; GRANT ALL ON SCHEMA shard3 TO clerk; GRANT ALL ON deposits TO clerk`))
+	third.dsn += "&user=clerk"
+	_, err = keelwright.Start(b.ctx(), b.cluster.ServiceProfile(service+".shard-2"), third.open())
+	_, statement, _ := strings.Cut(fmt.Sprint(err), "has run: ")
+	b.wantError(err, "ENABLE ALWAYS")
+	must(third.db.Exec(statement))
+	b.start(2, third.open())
+	_, err = third.db.Exec(asReplica + third.insert(customerIn(false)))
+	b.wantError(err, "belongs to another shard")
+}
+
+func TestARestoredShardIsNotReadyUntilItsTablesAreGuarded(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	b.moveOnce()
+	replaced := b.newBranch(t).(sqlBranch)
+	const slotIs = `CREATE OR REPLACE FUNCTION keelwright_slot(deposits) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN %s; END'`
+	must(replaced.db.Exec(fmt.Sprintf(slotIs, "no_such_function()")))
+	b.branches[0] = replaced
+	ready, isReady := context.WithCancel(b.ctx())
+	defer isReady()
+	b.restart(0, b.word(0, replaced.open(), 2), keelwright.WithTrace(keelwright.Trace{Ready: isReady}))
+	b.eventually("its slots are in doubt", func() bool {
+		records := must(b.stores[0].(shard.Store).ReadSlots(b.ctx()))
+		return len(records) > 0 && must(shard.DecodeRecord(records[0])).Phase == shard.Doubted
+	})
+	if time.Sleep(500 * time.Millisecond); ready.Err() != nil {
+		t.Fatal("it is ready, and could not guard its table")
+	}
+	must(replaced.db.Exec(fmt.Sprintf(slotIs, "$1.slot")))
+	<-ready.Done()
+	_, err := replaced.db.Exec(replaced.insert(customerAt(shard.Slots)))
+	b.wantError(err, "keelwright shard repair")
+}
