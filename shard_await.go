@@ -13,18 +13,16 @@ import (
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
-// askAllShards is ask for names that a caller has given. A first shard has its service's name, which here
-// stands for every shard that took part.
+// askAllShards asks about a commit by names that a caller has given, and adds what it fetches to the result's values.
+// A first shard has its service's name, which here stands for every shard that took part.
 func (c *Client) askAllShards(ctx context.Context, r Result, questions []sdk.Question, owed bool) error {
 	if len(questions) == 0 {
 		return nil
 	}
 	got := c.conn.Ask(ctx, r.ID, questions, r.Values)
 	for _, q := range questions {
-		if shard.Service(q.Service) != q.Service && !slices.Contains(got.Silent, q.Service) {
-			if err := c.conn.CheckHeirs(ctx, protocol.IDFromBytes(r.ID), q.Service); err != nil {
-				got.Silent, got.Err = append(got.Silent, q.Service), err
-			}
+		if shard.Service(q.Service) != q.Service {
+			c.checkHeirs(ctx, r.ID, q.Service, &got)
 		}
 	}
 	for _, service := range got.Sharded {
@@ -48,6 +46,16 @@ func (c *Client) askAllShards(ctx context.Context, r Result, questions []sdk.Que
 		got.Err, got.Failure = cmp.Or(got.Err, all.Err), cmp.Or(all.Failure, got.Failure)
 	}
 	return unapplied(r, got, owed)
+}
+
+// checkHeirs takes back a shard's confirmation of its part, unless every slot that it has given away has an owner.
+func (c *Client) checkHeirs(ctx context.Context, id ID, name string, got *sdk.Answers) {
+	if slices.Contains(got.Silent, name) {
+		return
+	}
+	if err := c.conn.CheckHeirs(ctx, protocol.IDFromBytes(id), name); err != nil {
+		got.Silent, got.Err = append(got.Silent, name), err
+	}
 }
 
 // askShards waits for a service's parts. The first in the transaction's order ran any payload, so it has the service's result.
