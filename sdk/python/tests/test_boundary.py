@@ -269,6 +269,19 @@ class Boundary(Routes):
         self.assertRaisesRegex(TypeError, "its handle", joined, lambda request: None)
         self.assertRaisesRegex(TypeError, "parameter named request", joined, lambda tx: None)
 
+    def test_a_call_with_a_bad_key_or_handle_aborts_though_its_error_is_ignored(self) -> None:
+        client = self.serve_wsgi(self.wsgi(self.charge))
+
+        def book(extensions: dict[str, object], tx: Transaction) -> None:
+            self.vessel.write(tx, "slot")
+            with suppress(TypeError):
+                client.get("/", extensions={"keelwright": tx} | extensions)
+
+        self.check_joined(partial(book, {"keelwright_by": "acme"}), ["invoice", "slot"])  # a control
+        for name, value, why in ("keelwright_by", "", "a key"), ("keelwright_by", 7, "a key"), ("keelwright", None, "needs the handle"):
+            with self.subTest(name=name, value=value):
+                self.check_aborts(partial(book, {name: value}), why)
+
     def test_a_handler_that_returns_a_generator_aborts(self) -> None:
         app = flask.Flask(__name__)
         app.logger.disabled = True

@@ -116,7 +116,8 @@ class _Call:
     def __init__(self, scope: Scope, service: str, request: httpx.Request) -> None:
         self._unanswered, self._service = scope.unanswered, service
         if "keelwright_by" in request.extensions:
-            service = by(service, request.extensions["keelwright_by"])
+            with scope.asking():
+                service = by(service, request.extensions["keelwright_by"])
         self.request = {"op": "call", "scope": scope.token, "service": service, "request": f"{request.method} {request.url.raw_path.decode()}"}
         self._original = request
 

@@ -77,6 +77,24 @@ class HttpTest {
     assertTrue(e.getMessage().contains("finds the shard"), e.getMessage());
   }
 
+  @Test
+  void aCallWithABadKeyAbortsThoughItsErrorIsIgnored() {
+    handler = (request, response) -> {};
+    Consumer<String> book = key -> desk.run(t -> {
+      var template = new RestTemplate();
+      template.getInterceptors().add(new KeelwrightInterceptor("billing", request -> key));
+      BILLING.send(get("/"), BodyHandlers.discarding());
+      try {
+        template.getForObject(server.uri("/second"), String.class);
+      } catch (IllegalArgumentException ignored) {
+        // as code that treats the call as optional would
+      }
+    });
+    book.accept("acme"); // a control
+    assertThrows(AbortedException.class, () -> book.accept(""));
+    assertThrows(AbortedException.class, () -> book.accept(null));
+  }
+
   /** Checks that a joined call commits, and gets the same response as one that does not join. */
   private static void respondsAlike(String target, WebServer.Routes routes) throws Exception {
     handler = routes;
