@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/outbox"
 )
@@ -64,5 +65,47 @@ func TestAKeysEventsKeepTheirOrderAcrossAMove(t *testing.T) {
 			stop()
 			relays.Wait()
 		}
+	})
+}
+
+// Two customers' events have a vessel for their key. The first shard's relay is down until the other's has nothing left to send.
+func TestAKeysEventsKeepTheirOrderWhicheverSlotsAddThem(t *testing.T) {
+	story := func(t *testing.T, laterShard int) {
+		b := newBank(t, onServer(localdb.Postgres)).split(2)
+		b.moveOnce()
+		ctx, stop := context.WithCancel(b.ctx())
+		var relays sync.WaitGroup
+		defer relays.Wait()
+		defer stop()
+		var events [2]*outbox.Outbox
+		for n := range events {
+			events[n] = must(outbox.Open(ctx, b.branches[n].(sqlBranch).db))
+		}
+		add := func(n int, text string) {
+			check(events[n].Add(ctx, b.branches[n].(sqlBranch).db, outbox.Event{Topic: "deposits", Key: "aurora", Payload: []byte(text)}))
+		}
+		add(0, "earlier")
+		add(laterShard, "later")
+		published := make(chan string, 16)
+		relay := func(n int) {
+			relays.Go(func() {
+				events[n].Relay(ctx, func(_ context.Context, e outbox.Event) error { published <- string(e.Payload); return nil })
+			})
+		}
+		relay(1)
+		b.eventually("the second shard's outbox is empty", func() bool {
+			var left int
+			check(b.branches[1].(sqlBranch).db.QueryRow(`SELECT count(*) FROM keelwright_outbox`).Scan(&left))
+			return left == 0
+		})
+		relay(0)
+		if first := <-published; first != "earlier" {
+			t.Errorf("the %s event came first", first)
+		}
+	}
+	t.Run("control", func(t *testing.T) { story(t, 0) })
+	t.Run("at two shards", func(t *testing.T) {
+		knownbug.Fails(t, "lang-5005")
+		story(t, 1)
 	})
 }
