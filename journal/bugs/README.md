@@ -13,7 +13,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
 | [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | partly open |
-| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | open |
+| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | partly open |
 | [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
@@ -529,7 +529,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [guard-1004](guard-1004-a-renewed-root-was-not-heeded.md) | After a root was renewed, a service refused a known caller's tickets | fixed |
 | [guard-1005](guard-1005-the-agent-logged-a-cut-line.md) | The agent logged the start of a payload when an application was killed | fixed |
 | [guard-1006](guard-1006-a-keyless-profile-could-not-be-updated.md) | After a rotation of the CA, `pem-profile` could not update an acceptor's profile | fixed |
-| [guard-1007](guard-1007-copies-escaped-the-agents-bound.md) | The agent's bound on memory did not count copies | fixed |
+| [guard-1007](guard-1007-copies-escaped-the-agents-bound.md) | The agent's bound on memory did not count copies | partly open |
 | [guard-1008](guard-1008-an-expired-ca-stopped-revocations.md) | If the old CA expired in mid-rotation, `revoke` and `rotate-ca` failed for good | fixed |
 | [guard-1009](guard-1009-a-revoked-acceptor-invented-a-generation.md) | A revoked acceptor with an external certificate came back under a generation of its own | fixed |
 | [guard-1010](guard-1010-commands-believed-a-revoked-acceptor.md) | The console and the commands never learned of a revocation | fixed |
@@ -677,7 +677,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-1004](core-1004-a-crash-loop-stops-a-group.md) | One acceptor in a crash loop can stop a group of six | fixed |
 | [guard-2101](guard-2101-a-cancellation-revoked-an-active-group.md) | `add --cancel` revoked a group that became active while it ran | fixed |
 | [guard-2102](guard-2102-an-interrupted-cancellation.md) | An interrupted `add --cancel` could not be finished | fixed |
-| [guard-2103](guard-2103-a-revoked-service-stays-listed.md) | A service that was revoked by its file cannot be removed once the CA has been rotated | open |
+| [guard-2103](guard-2103-a-revoked-service-stays-listed.md) | A service that was revoked by its file cannot be removed once the CA has been rotated | fixed |
 | [guard-2104](guard-2104-another-copy-used-a-cancelled-number.md) | After a cancellation from another copy of the folder, `add` issued revoked keys and hung | fixed |
 | [guard-2105](guard-2105-lookup-refused-begins-reply.md) | The agent's `Lookup` refused `Begin`'s reply if that had a copy | fixed |
 | [guard-2107](guard-2107-an-earlier-replace-was-barred.md) | With external certificates, a replacement that `9d016a19`'s command began could not be finished | fixed |
@@ -734,8 +734,8 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-2203](core-2203-a-move-missed-some-foreign-keys.md) | A move changed a row through a foreign key that it did not look for | fixed |
 | [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
 | [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | fixed |
-| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | open |
-| [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | open |
+| [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | fixed |
+| [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | partly open |
 | [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | fixed |
 | [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | open |
 | [record-2001](record-2001-a-replica-loses-its-connections.md) | A MariaDB or MySQL replica that was cut off past the retention lost its connections for good | fixed |
@@ -856,7 +856,26 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-4401](core-4401-a-seat-goes-to-a-lost-disk.md) | An even group gives an absent member's seat to a disk that it lost long ago | open |
 | [core-4402](core-4402-a-first-start-beside-an-emptied-disk.md) | A service's first start waits while every majority includes an emptied disk | open |
 | [core-4403](core-4403-refusals-beside-a-starved-service.md) | Work was refused as too busy beside a SQL service that was short of CPU | open |
-| [core-4301](core-4301-a-replica-in-a-minority-got-work.md) | A replica that reached only a minority got work on which it could never vote | open |
+| [core-4301](core-4301-a-replica-in-a-minority-got-work.md) | A replica that reached only a minority got work on which it could never vote | fixed |
 | [check-4204](check-4204-late-beside-a-flood-of-lookups.md) | Beside a client's flood of lookups, other work is refused and a lock is late | open |
 | [record-4301](record-4301-replicas-named-a-round-word.md) | Replicas that were refused together named words that were not random | fixed |
 | [core-4404](core-4404-a-lock-stayed-beside-a-damaged-log.md) | A lock stayed held beside a damaged log and a member that had never run | open |
+| [lang-5001](lang-5001-an-own-child-was-taken-for-an-orphan.md) | An abort took its part's own child for an orphan, and was never applied | fixed |
+| [lang-5002](lang-5002-the-look-for-orphans-read-too-much.md) | The look for orphans ran a table's policies and read its heirs | fixed |
+| [lang-5003](lang-5003-an-escaped-call-and-a-key-at-a-shard.md) | With a key at a later shard, every retry sent an escaped call again | fixed |
+| [lang-5004](lang-5004-a-repeat-confirmed-a-lost-change.md) | Between a shard's restore and its repair, a keyed repeat confirmed a change that no shard had | fixed |
+| [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | open |
+| [lang-5011](lang-5011-a-bad-key-did-not-fail-the-try.md) | A joined call with a bad shard key was left out, and the rest committed | fixed |
+| [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | open |
+| [lang-5013](lang-5013-an-oversized-request-is-called-escaped.md) | A request that gRPC cannot read is reported as escaped | open |
+| [ops-5001](ops-5001-an-unused-shard-stopped-every-pause.md) | After a split was called off, the service could never be paused | fixed |
+| [ops-5002](ops-5002-the-replica-role-passed-a-shards-guard.md) | A PostgreSQL shard confirmed another shard's rows in the replica role | fixed |
+| [ops-5003](ops-5003-a-restored-shard-was-ready-unguarded.md) | A restored SQL shard was ready although its guard had failed | fixed |
+| [ops-5004](ops-5004-a-receipt-from-an-abandoned-past.md) | A move's source that was restored from an abandoned past confirmed rows that no shard had | fixed |
+| [ops-5005](ops-5005-a-restored-former-owner-confirmed-again.md) | A former owner that was restored confirmed an emptied slot's changes again | fixed |
+| [ops-5006](ops-5006-status-passed-a-revoked-shard.md) | `status NAME` passed while a revoked shard had half of the slots | fixed |
+| [ops-5007](ops-5007-a-dump-of-a-standby.md) | The guide let a backup be dumped from a standby | fixed |
+| [ops-5008](ops-5008-a-second-replacement-at-one-address.md) | A second `replace` at the same address revoked nothing, and waited | fixed |
+| [ops-5009](ops-5009-rejoin-with-no-peer-to-ask.md) | `rejoin` takes a stale profile if no peer can answer | open |
+| [record-5001](record-5001-waiting-tries-shut-the-gate.md) | Calls that waited for a lost group shut their client off from the other | fixed |
+| [sql-5901](sql-5901-a-standby-with-slow-syncs.md) | A standby with slow syncs stops all of a service's commits | open |
