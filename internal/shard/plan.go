@@ -59,16 +59,32 @@ func (s Survey) Reminders() (tasks []Task) {
 }
 
 // Warning returns the task, if one is needed, which tells a restored shard that a slot it had given away may lack its changes.
-// The slot has then been emptied, or been moved after some restore, which may have undone the move that this backup knows of.
 func (s Survey) Warning(shard int) (Task, bool) {
 	entries := make([]Entry, len(s))
 	for slot := Slot(1); slot <= Slots; slot++ {
-		given, latest := s[shard].Entries[slot], latestOf(s.entries(slot, entries)).Generation
-		if given.Generation > 0 && !given.Phase.Owned() && (latest >= onceEmptied || latest/movesPerRestore != given.Generation/movesPerRestore) {
+		if mayLackGift(s.entries(slot, entries), shard) {
 			return Task{shard, Head{Op: Keep, Range: Range{slot, slot}, Move: Emptied}}, true
 		}
 	}
 	return Task{}, false
+}
+
+// Sparing returns the next task that keeps leftovers which their slots' owner may lack. A restore may have brought them back as stale.
+func (s Survey) Sparing() (Task, bool) {
+	entries := make([]Entry, len(s))
+	return s.first(func(shard int, slot Slot) Head {
+		if e := s[shard].Entries[slot]; e.Phase == Leftover && e.Move != Emptied && mayLackGift(s.entries(slot, entries), shard) {
+			return Head{Op: Keep, Move: Emptied, More: true}
+		}
+		return Head{}
+	})
+}
+
+// mayLackGift reports whether a slot that a shard has given away may now lack what it gave. The slot has then been emptied,
+// or been moved after some restore, which may have undone the move that this shard knows of.
+func mayLackGift(entries []Entry, shard int) bool {
+	given, latest := entries[shard], latestOf(entries).Generation
+	return given.Generation > 0 && !given.Phase.Owned() && (latest >= onceEmptied || latest/movesPerRestore != given.Generation/movesPerRestore)
 }
 
 // Tidying returns the order that clears away what a move has left of one slot in one store, or the zero Head.

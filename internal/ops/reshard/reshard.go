@@ -179,6 +179,8 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 		task, has := s.Mend()
 		if emptied, untold := s.Emptied(); untold {
 			return false, m.tellEmptied(ctx, s, emptied)
+		} else if sparing, due := s.Sparing(); due {
+			return false, m.keep(ctx, sparing.Shard, sparing.Head)
 		} else if has && task.Op == shard.Disown {
 			return false, m.endCopy(ctx, s, task)
 		} else if !has {

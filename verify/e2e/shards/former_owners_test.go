@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"context"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -101,7 +102,7 @@ func TestAFormerOwnerThatIsRestoredIsToldAgainOfASecondLoss(t *testing.T) {
 	r.wantError(r.await(id), "cannot tell")
 }
 
-// This is the control of the three above.
+// This is the control of the three tests above.
 func TestAFormerOwnerThatIsRestoredConfirmsWhatItsHeirHas(t *testing.T) {
 	for name, moved := range map[string]bool{"the backup is from before the move": false, "the backup is from after the move": true} {
 		t.Run(name, func(t *testing.T) {
@@ -116,4 +117,27 @@ func TestAFormerOwnerThatIsRestoredConfirmsWhatItsHeirHas(t *testing.T) {
 			check(r.await(id))
 		})
 	}
+}
+
+// The backup was made between a move's switch and its deletion, when the rows were stale.
+func TestARestoredLeftoverIsKeptIfItsSlotHasBeenEmptied(t *testing.T) {
+	r, deposit := newRestorer(t), customerAt(shard.Slots)+"/only"
+	check(r.await(r.commit(deposit)))
+	m := r.mover()
+	m.Step = func(ctx context.Context, name string, data []byte) ([]byte, error) {
+		order := must(shard.DecodeOrder(data))
+		if order.Op == shard.Disown {
+			return nil, keelwright.Decline("the command has been killed")
+		}
+		order.First = shard.Slots - 1 // so that the move has a slot besides the deposit's
+		return keelwright.Step(ctx, name, order.Encode())
+	}
+	r.wantError(m.Spread(r.ctx(), 2), "killed")
+	backup := r.backUp(0)
+	r.restore(1, t.TempDir())
+	check(r.repair(true))
+
+	r.restore(0, backup)
+	r.wantError(r.repair(false), deposit)
+	check(r.repair(true))
 }
