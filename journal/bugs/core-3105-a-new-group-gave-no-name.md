@@ -8,15 +8,9 @@
 
 **Fix.** A new disk offers names once it has met a majority of whom none has ever met every member. So guard-3103 remains possible in a group that has never been whole, where an emptied disk and a late one look exactly like a new group.
 
-**Why that has no fix.** Take acceptors A, B and C.
-
-1. B and C start on empty volumes, and A has yet to. A service starts on an empty store.
-2. A and B start first, and serve that service from another store, which stops. A goes down, and B loses its volume. The rest is the same.
-
-Everybody who runs began with nothing in both. The first history has a majority, so its requests may not be refused. The second must refuse them. To wait for A is the fix that caused the hang.
+**Why that has no fix.** Everybody who runs began with nothing, whether the group is new or a member has served another store and then lost its volume. To wait for the last member is the fix that caused the hang, and it was tried again with an operator's word as the way out.
+[The argument](../a-first-start-needs-only-a-majority.md) has the two histories, and `TestASecondStoreLooksLikeAFirstStart` plays them.
 
 **Test.** A story of `TestOneNameHasOneStore`.
 
 **Cost.** That case of guard-3103.
-
-**Left to try.** As for guard-3103, a first start could need every member, or an operator's word.

@@ -7,4 +7,4 @@
 **Cause.** It is the cost of [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md)'s fix. A new disk offers no name that it does not know until it has met every member.
 
 **Why it stays.** In a group of three, the emptied disk and the absent member may have given the name to another store, and the two who run cannot tell. To offer it would let a key commit twice.
-An even group could offer it if the emptied and the absent members together are no majority. That was not built, and would not help this seed, where they are four of six.
+[The argument](../a-first-start-needs-only-a-majority.md) has the two histories, which `TestASecondStoreLooksLikeAFirstStart` plays. It also shows why an even group can do no better.

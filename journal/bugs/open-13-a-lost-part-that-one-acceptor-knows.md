@@ -29,6 +29,20 @@ It also costs each commit a round trip and a sync. On four saturated cores, a bo
 
 A newcomer that waits for every acceptor would cost commits nothing, but no service could then restart while one is away.
 
-**Tests.** `TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows`, whose embedded case is expected to fail. The planted bugs are `keyless-part-unshown` and `shown-doubt-lets-work-begin`.
+**The attempts at the rest.** Both came after [part-4201](part-4201-shown-parts-are-late.md)'s fix, and each made its case of the test pass. Neither was kept.
+
+| every part is also shown in | what was run | without | with |
+| --- | --- | --- | --- |
+| A store that counts no failovers (`f746fb3f`) | The 75 seeds from 13000007003 in steps of four, which have such stores and even groups | None failed. | In four, nothing committed for twenty seconds beside a majority. One more failed otherwise, and was not traced. |
+| The embedded store (a throwaway trial: `showsEveryPart` is always true) | A coordinator's death at a round trip of 600 ms, in 30 seeds | The worst wait was 3.97 s. | Two broke P4, with 5.08 s at worst. |
+| The same | `restart-on-slow-disks.toml`, once without and four times with, on three cores | 15% of the bookings failed, and each took 17 packets. | 37 to 39% failed in the three runs that were counted, with 33 to 35 packets. P4 held, with 4.1 to 4.9 s. |
+
+The stops are [part-1103](part-1103-an-untold-abort-holds-up-new-work.md): a store of an application's own keeps no note of its aborts, so each recent one looks like a lost part. The first attempt also does nothing for a failover under a running process, which only the count can show.
+
+An embedded store cannot tell a restore from a crash by its files, since its backup is a snapshot of the volume.
+
+**A fix is possible.** Without showing, the newcomer sees the same in two histories: a plain crash with an acceptor away, and this loss. So the vote must wait, or the newcomer must, or the late commit must be barred. The last is [core-270](core-270-a-lost-part-commits-late.md)'s first design, which changes every recovery and the log.
+
+**Tests.** `TestNoWorkBeginsWithoutACommitThatOnlyOneAcceptorKnows`, whose cases of those two stores are expected to fail. The planted bugs are `keyless-part-unshown` and `shown-doubt-lets-work-begin`.
 
 **Cost.** Each such commit takes a round trip and an acceptor's sync more, as one with a key did. In one run each of `postgres.toml` at 200 bookings a second, the median wait rose from 13 to 22 ms, and a booking's packets from 49 to 89. On four saturated cores, `hot-rows.toml` committed 2,162 bookings where it had committed 5,003.

@@ -10,7 +10,17 @@
 
 To treat these lists as a newcomer does would have refused keys for a moment at each of another replica's aborts. So a missing part holds nothing up until it is known to have committed.
 
-**What was not built.** To give no vote at all, a process would have to fetch a majority's lists, and look for every part in them, before each vote. That is two more round trips and a flush. The inspection can also queue behind maintenance that waits for the very part, which would then hold its locks until its deadline.
+**The attempt at the rest** is `3fc22921`. Once a part is durable, its process asks a majority of every group for their lists, raises its mark, looks for all that is listed, and only then votes. The lists come while the part is being shown. The marked test passed. It was not kept, because it broke P4.
+
+| script | seeds that broke P4 without it | with it |
+| --- | --- | --- |
+| A coordinator dies, at a round trip of 600 ms | 0 of 30 | 29 of 30, with locks of up to 9 s |
+| A handler hangs, with syncs of about 200 ms | 1 of 20 | 3 of 20 |
+
+Seven more of those 20 ended at a flaw of the trial, which let a part vote before its sync. It also fetches whole lists for each batch of votes. To send only what is new, with `Shown`, would cost less, and was not built.
+
+**What no fix can do.** Let one replica commit through a second group, and die, while that group is cut off. The tables are then put back to before that commit. The other replica and the first group see exactly what they would if it had never been made.
+So with several groups, either such a service votes on tables that lack a commit, or it stops whenever any group is away. With one group a fix is possible, but it must hear a majority and then read the store before each vote, and before each reply of a step.
 
 **Tests.** `TestALostCommitIsFoundThoughItsTablesWentBackByAMoment`, `TestALostCommitIsFoundThoughAnotherReplicaAppliedIt`, and `TestAProcessFindsThatItsStoreHasLostACommit`, which again allows one second. The planted bugs are `shared-store-trusted`, `own-commit-unwatched` and `held-part-watched-once`.
 
