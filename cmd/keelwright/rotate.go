@@ -3,10 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/ops/provision"
 )
 
@@ -33,6 +36,11 @@ good until it expires or "keelwright revoke --replaced" is run.`,
 			rotations, err := provision.Rotate(cmd.Context(), authorityPath, args, validFor)
 			if err != nil {
 				return err
+			}
+			for _, path := range args {
+				if !slices.ContainsFunc(rotations, func(r provision.Rotation) bool { return filepath.Clean(r.Profile) == filepath.Clean(path) }) {
+					fmt.Fprintf(cmd.ErrOrStderr(), "Passed over %s: %v.\n", path, config.ErrLeft)
+				}
 			}
 			if asJSON {
 				return printJSON(cmd.OutOrStdout(), rotations)

@@ -103,19 +103,26 @@ type Rotation struct {
 }
 
 // Rotate gives each profile a new credential, in place. validFor, unless it is 0, overrides the
-// authority's.
+// authority's. It passes over machines that have left the cluster, and fails if no other is named.
 func Rotate(ctx context.Context, authority string, paths []string, validFor time.Duration) (rotations []Rotation, err error) {
 	err = deliver(ctx, authority, validFor, func(a *config.Authority) (map[string]*config.Profile, error) {
 		renewed := map[string]*config.Profile{}
+		var left error
 		for _, path := range paths {
 			if renewed[filepath.Clean(path)] != nil {
 				continue
 			}
 			p, old, err := a.Renew(path)
-			if err != nil {
+			if errors.Is(err, config.ErrLeft) {
+				left = err
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 			renewed[filepath.Clean(path)], rotations = p, append(rotations, Rotation{path, old, p.Credential()})
+		}
+		if len(renewed) == 0 {
+			return nil, left
 		}
 		return renewed, nil
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/notrun"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 func founded(t *testing.T) Folder {
@@ -88,4 +89,39 @@ func TestAKeyThatWasCopiedFromADraftStaysInTheLedger(t *testing.T) {
 	if !slices.ContainsFunc(a.Issued, func(i config.Issue) bool { return i.Key == rotations[0].Old.Key && i.Replaced }) {
 		t.Error("the ledger does not list the key that was replaced")
 	}
+}
+
+// The cluster's folder keeps the profiles of machines that have left, and a pattern such as acceptor-* names them.
+func TestARotationGivesNoKeyToAMachineThatHasLeft(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	f, second := founded(t), config.Acceptor{Address: "10.0.0.2:7400", Generation: config.NextGeneration(0)}
+	check(f.Replace(t.Context(), protocol.Layout{}, nil, second, config.ServerSettings{}, func() error { return nil }))
+	want := func(rotated int, paths ...string) {
+		t.Helper()
+		rotations, err := Rotate(t.Context(), f.Authority(), paths, 0)
+		if len(rotations) != rotated || (rotated == 0) != (err != nil) || rotated > 0 && rotations[0].Profile != f.Machine(second) {
+			t.Errorf("rotating %v gave %v, %v", paths, rotations, err)
+		}
+	}
+	want(1, f.Acceptor(0), f.Machine(second))
+	want(0, f.Acceptor(0))
+
+	revoke := func(a *config.Authority) error { return a.RevokeAcceptor(0) }
+	check(Edit(t.Context(), f.Authority(), revoke))
+	want(1, f.Machine(second)) // a member whose key has leaked
+
+	_, err := f.AddGroup(t.Context(), protocol.Layout{}, []string{"10.0.0.3:7400"}, config.ServerSettings{})
+	check(err)
+	check(Edit(t.Context(), f.Authority(), func(a *config.Authority) error {
+		a.Retired = append(a.Retired, config.Retirement{Group: 0})
+		return a.SetAcceptors(config.InGroup(a.Acceptors, 1))
+	}))
+	want(1, f.Machine(second)) // it has yet to confirm its retirement
+	check(Edit(t.Context(), f.Authority(), revoke))
+	want(0, f.Machine(second))
 }
