@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
 // Both shards go back to before a move, which is then made again. So the target has backups from two pasts.
@@ -47,5 +49,37 @@ func redoMove(t *testing.T, emptied bool) {
 	b.wantError(err, "keelwright shard repair")
 	repair()
 	_, err = b.dial("audit").Await(b.ctx(), id, service)
+	b.wantError(err, "cannot tell")
+}
+
+// The same, but the shards go back in a new cluster, which counts their restores afresh.
+func TestABackupFromAnotherClustersMoveIsNotTakenForOneOfItsRepeat(t *testing.T) {
+	t.Run("the backup is from before that move", func(t *testing.T) { redoMoveElsewhere(t, false) })
+	t.Run("it is from after", func(t *testing.T) {
+		knownbug.Fails(t, "ops-5022")
+		redoMoveElsewhere(t, true)
+	})
+}
+
+func redoMoveElsewhere(t *testing.T, afterMove bool) {
+	b := newBank(t, newEmbedded).split(2)
+	backUp := func(n int) string { return b.exchange(n, b.branches[n].(embeddedBranch).dir, 0) }
+	monday, latest := []string{backUp(0), backUp(1)}, backUp(1)
+	if b.moveOnce(); afterMove {
+		latest = backUp(1)
+	}
+
+	b.cluster = keelwrighttest.New(t)
+	b.exchange(0, monday[0], 0)
+	b.exchange(1, monday[1], 0)
+	c := b.dial("desk")
+	id := must(patiently(func() (keelwright.ID, error) { return c.Commit(b.ctx(), op(customerAt(shard.Slots)+"/lost")) }))
+	b.moveOnce()
+
+	b.exchange(1, latest, 1)
+	m := b.mover()
+	m.Discard = true
+	check(m.Repair(b.ctx(), 2))
+	_, err := b.dial("audit").Await(b.ctx(), id, service)
 	b.wantError(err, "cannot tell")
 }
