@@ -47,6 +47,8 @@ func TestAnAbortSparesAChildThatIsOlderThanItsClaim(t *testing.T) {
 	for name, setUp := range map[string]string{
 		"the replica role":      orphan,
 		"beside the part's own": ownFee + orphan,
+		"a trigger for each statement": `CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+			CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act();` + orphan,
 		"a key that is not valid": `ALTER TABLE fees DROP CONSTRAINT fees_quay_fkey; INSERT INTO fees VALUES (1);
 			ALTER TABLE fees ADD FOREIGN KEY (quay) REFERENCES quays ON DELETE SET NULL NOT VALID`,
 	} {

@@ -62,3 +62,20 @@ func TestAHeldInsertKeepsAParentOfAnotherOwnerFromTheReplicaRole(t *testing.T) {
 		owning(t, "bookings")
 	})
 }
+
+func TestAnAbortSparesAHiddenOrphanThoughItsPartRanATrigger(t *testing.T) {
+	beside := func(t *testing.T, trigger string) {
+		h := emptyHarbor(t)
+		h.Do(quayTable, feeTable, `ALTER TABLE fees ENABLE ROW LEVEL SECURITY`, trigger, `SET LOCAL session_replication_role = replica; INSERT INTO fees VALUES (1)`)
+		h.actAsClerk("TRUNCATE ON fees", quays)
+		h.serve(claimQuay, quays)
+		h.ok(h.send(1, "1"))
+		h.want(h.abort(1), errFailed, "had no parent")
+	}
+	t.Run("control", func(t *testing.T) { beside(t, `SELECT 1`) })
+	t.Run("the bug", func(t *testing.T) {
+		knownbug.Fails(t, "open-5")
+		beside(t, `CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+			CREATE TRIGGER act AFTER INSERT ON quays FOR EACH ROW EXECUTE FUNCTION act()`)
+	})
+}
