@@ -8,6 +8,6 @@
 
 **Fix.** A step is invalid only if no acceptor has said that its service is unreachable (`internal/steps/caller.go`).
 
-**Rejected.** To have the acceptor go by the stores' names, which it is given. Those outlast a revocation, so a revoked service would never be invalid. By reading, a `Commit` that this acceptor coordinates can therefore still get the wrong error. No run has shown that.
+**Rejected.** To have the acceptor go by the stores' names, which it is given. Those outlast a revocation, so a revoked service would never be invalid. A `Commit` that this acceptor coordinated could therefore still get the wrong error ([record-5002](record-5002-a-commit-took-a-new-disks-word.md)).
 
 **Test.** `TestAServiceIsNotInvalidIfAnyAcceptorKnowsOfIt` (`internal/steps`).
