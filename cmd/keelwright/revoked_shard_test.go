@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -33,21 +34,35 @@ func TestOnlyARevokedShardWithNoSlotsIsLeftOut(t *testing.T) {
 			s.eventually("status -p c/admin.toml", "yard.shard-1: acceptor 0 says")
 			s.fails(impatient, "yard.shard-1")
 			s.ok("revoke service/yard.shard-1 --authority c/authority.toml")
-			check := func() {
+			status := func(serving int) {
+				s.await("the first shard at each acceptor", func() bool {
+					return strings.Count(s.ok("status --json -p c/admin.toml"), `"connected": true`) == serving
+				})
 				if hasSlots {
-					s.fails(impatient, "yard.shard-1")
 					s.fails("status -p c/admin.toml yard", "may have slots")
 				} else {
-					s.ok(pause)
 					s.ok("status -p c/admin.toml yard")
 				}
 			}
-			check()
+			check := func(serving int) {
+				if status(serving); hasSlots {
+					s.fails(impatient, "yard.shard-1")
+				} else {
+					s.ok(pause)
+				}
+			}
+			check(1)
 
+			add := "add c --acceptors " + freeAddress()
+			s.interrupt(add, "starting")
+			added := s.start("serve -p c/acceptor-16/acceptor.toml", nil)
+			s.ok(add, "group 1 is taking transactions")
 			s.terminate(acceptor) // after which it does not list the shard
 			s.start("serve -p c/acceptor-0/acceptor.toml", nil)
-			s.eventually("status --json -p c/admin.toml", `"connected": true`)
-			check()
+			s.eventually("status -p c/admin.toml", "2 of 2")
+			check(2)
+			s.terminate(added)
+			status(1)
 		})
 	}
 }

@@ -108,16 +108,33 @@ func (r statusReport) require(services []string) error {
 	return nil
 }
 
-// requireSlots fails if a revoked shard of one of some services may have slots, which only its other shards know.
+// requireSlots fails if a revoked shard of one of some services has had slots, which only its other shards know.
 func (r statusReport) requireSlots(ctx context.Context, services []string, patience time.Duration) error {
+	var gone, connected []string
+	for _, a := range r.Acceptors {
+		if r.takesWork(a) {
+			gone = append(gone, a.View.GoneStores...)
+			for _, s := range a.View.Services {
+				if s.Connected && !slices.Contains(connected, s.Name) {
+					connected = append(connected, s.Name)
+				}
+			}
+		}
+	}
 	for _, name := range services {
-		isShard := func(store string) bool { return shard.Service(store) == name }
-		if !slices.ContainsFunc(r.Acceptors, func(a admin.Answer[admin.Status]) bool {
-			return a.View != nil && slices.ContainsFunc(a.View.GoneStores, isShard)
-		}) {
+		isOther := func(store string) bool { return shard.Service(store) != name }
+		absent := slices.DeleteFunc(slices.Clone(gone), func(store string) bool { return isOther(store) || slices.Contains(connected, store) })
+		if len(absent) == 0 {
 			continue
-		} else if err := pause.Survey(ctx, r.client.Profile(), name, patience); err != nil {
-			return fmt.Errorf("a revoked shard of %q may have slots: %w", name, err)
+		}
+		shards, err := pause.Shards(ctx, r.client.Profile(), slices.DeleteFunc(slices.Clone(connected), isOther), patience)
+		if err != nil {
+			return err
+		}
+		for _, store := range absent {
+			if _, n := shard.Split(store); n < shards {
+				return fmt.Errorf("the shard %q may have slots, and has been revoked or is not connected: issue it again if need be, and start it", store)
+			}
 		}
 	}
 	return nil
@@ -127,7 +144,7 @@ func (r statusReport) requireSlots(ctx context.Context, services []string, patie
 func requireWell(a admin.Answer[admin.Status], name string) error {
 	for _, s := range a.View.Services {
 		switch {
-		case s.Name != name && shard.Service(s.Name) != name, s.Revoked:
+		case s.Name != name && shard.Service(s.Name) != name, s.Revoked, !s.Connected && slices.Contains(a.View.GoneStores, s.Name):
 		case !s.Connected:
 			return fmt.Errorf("the shard %[1]q is not connected to acceptor %[2]d: check that it runs, or if it has no slots, run `keelwright revoke service/%[1]s`", s.Name, a.Acceptor)
 		case s.StoreError != "":

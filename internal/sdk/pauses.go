@@ -136,7 +136,7 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 		err = h.p.failovers.vouch()
 	}
 	if err != nil {
-		reply = steps.Reply{Failure: &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}}
+		reply.Failure = &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
 	}
 	h.respond(route, reply.Encode())
 }

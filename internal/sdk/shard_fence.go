@@ -377,7 +377,7 @@ func (s *sharding) checkAtRest(ctx context.Context) (shards int, _ error) {
 	if err != nil {
 		return 0, err
 	} else if t.Count(func(e shard.Entry) bool { return e.Doubt || e.Phase == shard.Receiving || e.Phase == shard.Leftover }) > 0 {
-		return 0, shard.ErrMoving
+		return t.Shards(), shard.ErrMoving
 	}
 	return t.Shards(), nil
 }

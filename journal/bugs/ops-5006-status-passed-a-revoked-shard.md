@@ -4,6 +4,6 @@
 
 **Cause.** The command passed over any revoked shard.
 
-**Fix.** If an acceptor has a store's name but not a valid service for it, also after its own restart, the command asks the service's stores as [a pause does](ops-5001-an-unused-shard-stopped-every-pause.md).
+**Fix.** If an acceptor has a store's name but not a valid service for it, also after its own restart, the command asks the service's stores for [how many shards have had slots](ops-5001-an-unused-shard-stopped-every-pause.md).
 
 **Test.** `TestOnlyARevokedShardWithNoSlotsIsLeftOut` (`cmd/keelwright`).

@@ -80,19 +80,6 @@ func Run(ctx context.Context, p *config.Profile, services []string, patience tim
 	return r, err
 }
 
-// Survey fails if a store of the service does not answer, unless it is a revoked shard that has never had a slot. It holds nothing back.
-func Survey(ctx context.Context, p *config.Profile, service string, patience time.Duration) error {
-	o, err := connect(ctx, p, []string{service})
-	if err != nil {
-		return err
-	}
-	defer o.runner.Close()
-	if err := within(ctx, patience, o.askAcceptors); err != nil {
-		return err
-	}
-	return within(ctx, patience, o.survey)
-}
-
 func within(ctx context.Context, limit time.Duration, f func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(limit, protocol.Never))
 	defer cancel()
