@@ -879,3 +879,12 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-5009](ops-5009-rejoin-with-no-peer-to-ask.md) | `rejoin` takes a stale profile if no peer can answer | open |
 | [record-5001](record-5001-waiting-tries-shut-the-gate.md) | Calls that waited for a lost group shut their client off from the other | fixed |
 | [sql-5901](sql-5901-a-standby-with-slow-syncs.md) | A standby with slow syncs stops all of a service's commits | open |
+| [core-5101](core-5101-a-new-acceptor-listed-a-revoked-shard.md) | After `add` or `replace`, `status NAME` failed for a revoked shard | fixed |
+| [core-5102](core-5102-status-failed-whenever-a-pause-would.md) | Beside a revoked shard, `status NAME` failed whenever `pause` would | fixed |
+| [ops-5010](ops-5010-a-reminder-of-a-second-loss-was-ignored.md) | A former owner that remembered one loss ignored the reminder of a later one | fixed |
+| [ops-5011](ops-5011-a-restored-leftover-was-called-stale.md) | A repair deleted the only copy of an emptied slot, which a backup had as a leftover | fixed |
+| [ops-5021](ops-5021-rotate-gave-a-replaced-machine-a-key.md) | `rotate` gave a replaced machine a valid key | fixed |
+| [ops-5022](ops-5022-a-backup-from-another-clusters-move.md) | After a move was made again in a new cluster, a repair hides a restored target's loss | open |
+| [ops-5023](ops-5023-a-keyed-call-in-a-pause-is-unknown.md) | The guide said that every call which a pause outlasts is busy | fixed |
+| [record-5002](record-5002-a-commit-took-a-new-disks-word.md) | After one `rejoin`, `Commit` called a service that was only down invalid | fixed |
+| [sql-5902](sql-5902-an-uncounted-cascade-had-no-look.md) | An abort cascaded to an orphan in a table with a trigger for each statement | fixed |
