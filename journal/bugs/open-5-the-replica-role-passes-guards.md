@@ -18,7 +18,7 @@ Any other part looks for a child that is older than its step, by the rows' trans
 
 **What is left.** That second look flags only what cannot be the part's own, since a mistake holds an abort for good, as in [lang-5001](lang-5001-an-own-child-was-taken-for-an-orphan.md) and [lang-5002](lang-5002-the-look-for-orphans-read-too-much.md).
 So it misses an orphan that the service may not read, or that is under row security, or was written while the batch was committing. It misses all of them once the claimed row, its table or its entry in the log has been written again.
-The count was tried for those parts too, and would refuse those whose own code writes a child that the service cannot see. There is no count with `track_counts = off`, or in a table that has a trigger for each statement, so any part makes the look there.
+The count was tried for those parts too, and would refuse those whose own code writes a child that the service cannot see. There is no count with `track_counts = off`, or if a child has a trigger for each statement, so any part makes the look then.
 
 For a table of another owner, take two runs that are the same until the vote. In one, a writer in the replica role then deletes the parent. No code of the store's can run in that session, so it could only refuse every `Insert` beforehand.
 That was not done: it would stop every service that has the documented grants, and again after each `ENABLE TRIGGER`, as in [sql-3105](sql-3105-a-childs-triggers-kept-the-store-from-opening.md), to prevent a wait that loses nothing.

@@ -108,6 +108,8 @@ func TestAnAbortIsAppliedIfItWouldCascadeToNoOrphan(t *testing.T) {
 		"an heir":                            archive,
 		"an heir, and a trigger":             archive + idle,
 		"a table that refers to itself":      `ALTER TABLE quays ADD next int REFERENCES quays ON DELETE CASCADE`,
+		"a trigger for each statement that writes another child": `CREATE TABLE totals (quay int REFERENCES quays ON DELETE CASCADE); INSERT INTO totals VALUES (NULL);` +
+			function + `'BEGIN UPDATE totals SET quay = NULL WHERE quay IS NULL; RETURN NULL; END'; CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act()`,
 		"a trigger for each statement": `INSERT INTO fees VALUES (NULL);` + function + `'BEGIN UPDATE fees SET quay = NULL WHERE quay IS NULL; RETURN NULL; END';
 			CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act()`,
 	} {
