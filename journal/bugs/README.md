@@ -637,7 +637,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-11](open-11-a-setting-that-no-text-shows.md) | A setting that no text shows could commit another value than the plain database | fixed |
 | [open-16](open-16-a-harmless-pause-of-triggers.md) | An aborted reservation stays held if triggers were disabled for a moment | open |
 | [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` could not abort a claim with routines that it made after `Migrate` | fixed |
-| [open-21](open-21-a-lookup-for-no-service-waits.md) | A lookup whose first service does not exist gets no answer | fixed |
+| [open-21](open-21-a-lookup-for-no-service-waits.md) | A lookup whose first service does not exist gets no answer | partly open |
 | [open-24](open-24-a-noticed-old-disk-loses-its-vote.md) | In an even group, an old disk that is noticed keeps locks beside a majority | open |
 | [open-26](open-26-more-is-admitted-than-can-be-finished.md) | A process is given more than its store can finish in five seconds | partly open |
 | [open-28](open-28-a-service-that-is-down-after-a-blackout.md) | After a majority has restarted, a service that is down keeps the others' locks | open |
@@ -888,3 +888,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-5023](ops-5023-a-keyed-call-in-a-pause-is-unknown.md) | The guide said that every call which a pause outlasts is busy | fixed |
 | [record-5002](record-5002-a-commit-took-a-new-disks-word.md) | After one `rejoin`, `Commit` called a service that was only down invalid | fixed |
 | [sql-5902](sql-5902-an-uncounted-cascade-had-no-look.md) | An abort cascaded to an orphan in a table with a trigger for each statement | fixed |
+| [sql-5101](sql-5101-a-statement-trigger-was-counted.md) | An abort was never applied if one child's trigger for each statement wrote another | fixed |

@@ -1,6 +1,6 @@
 # open-21. A lookup whose first service does not exist gets no answer
 
-**Fixed.** Found by the audit and the newcomer's trial.
+**Partly open.** The lookup no longer hangs, but gets no outcome. Found by the audit and the newcomer's trial.
 
 **How it showed.** It waits while an odd group's acceptor is away, and for the whole retention after a majority has restarted (limit-30).
 
