@@ -228,19 +228,28 @@ func TestACancellationIsFinishedByRunningItAgain(t *testing.T) {
 }
 
 func TestAServiceThatWasRevokedByItsFileCanBeRemovedAfterARotation(t *testing.T) {
+	removeAfterARotation(t, "reefer")
+}
+
+func TestARevokedServiceCanBeRemovedThoughItsCredentialHadAnotherName(t *testing.T) {
+	knownbug.Fails(t, "guard-2103")
+	removeAfterARotation(t, "depot reefer")
+}
+
+func removeAfterARotation(t *testing.T, names string) {
 	s := newShell(t)
 	s.found(1)
 	const authority, status = " --authority c/authority.toml", "status -p c/admin.toml"
 	acceptor := s.start("serve -p c/acceptor-0/acceptor.toml", nil)
-	s.ok("issue service reefer" + authority)
-	stop := s.participate("c/services/reefer.toml", nil)
+	s.ok("issue service " + names + " --out reefer.toml" + authority)
+	stop := s.participate("reefer.toml", nil)
 	s.await("reefer to connect", func() bool { return s.command(status+" reefer").Run() == nil })
 	stop()
-	s.ok("revoke c/services/reefer.toml" + authority)
+	s.ok("revoke reefer.toml" + authority)
 	s.ok("rotate-ca" + authority)
 	s.ok("rotate c/client.toml c/services/yard.toml c/admin.toml c/acceptor-0/acceptor.toml" + authority)
 	s.eventually("rotate-ca --finish"+authority, "Only the CA")
-	s.ok("revoke service/reefer --force" + authority)
+	s.ok("revoke service/" + strings.Fields(names)[0] + " --force" + authority)
 	s.terminate(acceptor)
 	s.start("serve -p c/acceptor-0/acceptor.toml", nil)
 	s.eventually(status, "1 of 1 acceptors are serving")

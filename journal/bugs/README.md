@@ -677,7 +677,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-1004](core-1004-a-crash-loop-stops-a-group.md) | One acceptor in a crash loop can stop a group of six | fixed |
 | [guard-2101](guard-2101-a-cancellation-revoked-an-active-group.md) | `add --cancel` revoked a group that became active while it ran | fixed |
 | [guard-2102](guard-2102-an-interrupted-cancellation.md) | An interrupted `add --cancel` could not be finished | fixed |
-| [guard-2103](guard-2103-a-revoked-service-stays-listed.md) | A service that was revoked by its file cannot be removed once the CA has been rotated | fixed |
+| [guard-2103](guard-2103-a-revoked-service-stays-listed.md) | A service that was revoked by its file cannot be removed once the CA has been rotated | partly open |
 | [guard-2104](guard-2104-another-copy-used-a-cancelled-number.md) | After a cancellation from another copy of the folder, `add` issued revoked keys and hung | fixed |
 | [guard-2105](guard-2105-lookup-refused-begins-reply.md) | The agent's `Lookup` refused `Begin`'s reply if that had a copy | fixed |
 | [guard-2107](guard-2107-an-earlier-replace-was-barred.md) | With external certificates, a replacement that `9d016a19`'s command began could not be finished | fixed |
@@ -889,3 +889,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-5002](record-5002-a-commit-took-a-new-disks-word.md) | After one `rejoin`, `Commit` called a service that was only down invalid | fixed |
 | [sql-5902](sql-5902-an-uncounted-cascade-had-no-look.md) | An abort cascaded to an orphan in a table with a trigger for each statement | fixed |
 | [sql-5101](sql-5101-a-statement-trigger-was-counted.md) | An abort was never applied if one child's trigger for each statement wrote another | fixed |
+| [core-5103](core-5103-a-reunited-majority-needs-its-services.md) | A bare majority that has lost touch needs the services of earlier transactions | open |

@@ -1,6 +1,6 @@
 # guard-2103. A service that was revoked by its file cannot be removed once the CA has been rotated
 
-**Fixed.** Found by the attack on the fixes of credentials and commands. `TestAServiceThatWasRevokedByItsFileCanBeRemovedAfterARotation` (`cmd/keelwright`) shows it.
+**Partly open.** Found by the attack on the fixes of credentials and commands. `TestAServiceThatWasRevokedByItsFileCanBeRemovedAfterARotation` (`cmd/keelwright`) shows it.
 
 **How it showed.** `revoke service/NAME --force` exits 0, and `status` goes on listing the service as down.
 
@@ -8,4 +8,5 @@
 
 **Fix.** An acceptor also forgets a service whose last term was that of the holder `service/NAME` under a CA that has gone, once that holder has been revoked under a trusted one. A term is a hash of the CA and the holder, so no format changes.
 
-**Cost.** None. A service still stays listed if it was served by a credential of another name, or if its name had been revoked eight times under the old CA.
+**What is left.** A service still stays listed if it was served by a credential of another name, or if its name had been revoked eight times under the old CA.
+`TestARevokedServiceCanBeRemovedThoughItsCredentialHadAnotherName` is expected to fail.
