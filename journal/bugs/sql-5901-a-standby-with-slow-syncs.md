@@ -17,4 +17,5 @@ It repeats with no other fault if each of the standby's syncs is delayed by 10 m
 
 **Not tried.** It is a case of [open-26](open-26-more-is-admitted-than-can-be-finished.md): the service would have to admit far less. There was no time. Without `sync_relay_log` a standby's crash could lose a vote.
 
-**Test.** There is none, since the tests have no way to slow a database's syncs.
+**Test.** `TestAServiceKeepsCommittingBesideASlowStandby` (`store/mysql`) is marked. In place of slow syncs, a proxy gives the standby 100 bytes of the log every 10 ms. At 50 transactions a second, none of the second 200 committed, in MariaDB or in MySQL.
+Its control makes one transaction at a time beside the same standby.
