@@ -55,5 +55,12 @@ func (s *shardStore) IsUnused(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
+// SpareNeighbour implements [shard.SharedStore].
+func (s *shardStore) SpareNeighbour(service string) {
+	if shared, ok := s.Store.(shard.SharedStore); ok {
+		shared.SpareNeighbour(service)
+	}
+}
+
 // Slots implements [shard.Work].
 func (w *work) Slots() shard.Tx { return w.Work.(shard.Work).Slots() }
