@@ -4,8 +4,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 )
 
@@ -64,5 +67,19 @@ func TestOnlyARevokedShardWithNoSlotsIsLeftOut(t *testing.T) {
 			s.terminate(added)
 			status(1)
 		})
+	}
+}
+
+func TestStatusFailsForAShardThatHasNeverReachedOneAcceptor(t *testing.T) {
+	first, second := admin.Service{Name: "yard", Connected: true}, admin.Service{Name: "yard.shard-1", Connected: true}
+	report := statusReport{
+		Groups: admin.Groups{{Stage: protocol.Active}},
+		Acceptors: []admin.Answer[admin.Status]{
+			{Acceptor: 0, View: &admin.Status{Serving: true, Services: []admin.Service{first, second}}},
+			{Acceptor: 1, View: &admin.Status{Serving: true, Services: []admin.Service{first}, GoneStores: []string{second.Name}}},
+		},
+	}
+	if err := report.requireSlots(t.Context(), []string{"yard"}, time.Second); err == nil || !strings.Contains(err.Error(), second.Name) {
+		t.Errorf("the command gave %v", err)
 	}
 }

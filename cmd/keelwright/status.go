@@ -123,16 +123,21 @@ func (r statusReport) requireSlots(ctx context.Context, services []string, patie
 	}
 	for _, name := range services {
 		isOther := func(store string) bool { return shard.Service(store) != name }
-		absent := slices.DeleteFunc(slices.Clone(gone), func(store string) bool { return isOther(store) || slices.Contains(connected, store) })
+		absent := slices.DeleteFunc(slices.Clone(gone), isOther)
 		if len(absent) == 0 {
 			continue
+		} else if i := slices.IndexFunc(absent, func(store string) bool { return slices.Contains(connected, store) }); i >= 0 {
+			return fmt.Errorf("the shard %q is connected to some acceptors, and has never reached others: read its log", absent[i])
 		}
 		shards, err := pause.Shards(ctx, r.client.Profile(), slices.DeleteFunc(slices.Clone(connected), isOther), patience)
 		if err != nil {
 			return err
 		}
 		for _, store := range absent {
-			if _, n := shard.Split(store); n < shards {
+			switch _, n := shard.Split(store); {
+			case shards == 0:
+				return fmt.Errorf("the shard %q has been revoked or is not connected, and its service cannot say whether it has slots: upgrade that", store)
+			case n < shards:
 				return fmt.Errorf("the shard %q may have slots, and has been revoked or is not connected: issue it again if need be, and start it", store)
 			}
 		}

@@ -890,3 +890,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-5902](sql-5902-an-uncounted-cascade-had-no-look.md) | An abort cascaded to an orphan in a table with a trigger for each statement | fixed |
 | [sql-5101](sql-5101-a-statement-trigger-was-counted.md) | An abort was never applied if one child's trigger for each statement wrote another | fixed |
 | [core-5103](core-5103-a-reunited-majority-needs-its-services.md) | A bare majority that has lost touch needs the services of earlier transactions | open |
+| [core-5104](core-5104-status-passed-a-missing-shard.md) | `status NAME` still passed in two cases where a shard was missing | fixed |
+| [sql-5102](sql-5102-the-agent-hid-its-stores-methods.md) | A split stopped a neighbour that was behind an agent | fixed |

@@ -6,6 +6,6 @@
 
 **Cause.** It ran the whole of a pause's survey, to learn one number.
 
-**Fix.** It takes that number from each shard through any acceptor, also during a move. A service of `9d016a19` gives none, and passes as it did then.
+**Fix.** It takes that number from each shard through any acceptor, also during a move. A service of `9d016a19` gives none, so the command still fails, and says to upgrade it.
 
 **Test.** `TestOnlyARevokedShardWithNoSlotsIsLeftOut` (`cmd/keelwright`) stops that second group.
