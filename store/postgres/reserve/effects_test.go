@@ -395,6 +395,7 @@ func TestItNeverOversells(t *testing.T) {
 func TestASlowServerStillAppliesItsOutcomes(t *testing.T) {
 	const held = 400
 	h := newHarbor(t)
+	h.neverShorten("bookings")
 	var preparing errgroup.Group
 	for n := range held {
 		preparing.Go(func() error { return h.prepare(n, order{Vessel: "borealis"}) })

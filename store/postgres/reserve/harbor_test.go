@@ -90,6 +90,12 @@ func (h *harbor) configure(setting string) {
 	h.DSN = dsn.String()
 }
 
+// neverShorten is for a test that prepares many inserts and allows no conflict. Each trial leaves a dead row, and autovacuum
+// locks a table to cut off the pages that those took.
+func (h *harbor) neverShorten(table string) {
+	h.Do(`ALTER TABLE ` + table + ` SET (vacuum_truncate = false)`)
+}
+
 // within reports whether the condition comes to hold in time.
 func within(limit time.Duration, ok func() bool) bool {
 	for giveUp := time.Now().Add(limit); !ok(); time.Sleep(100 * time.Millisecond) {

@@ -224,6 +224,7 @@ func TestARestartedReplicaFindsItsPartsHoweverLargeTheyAre(t *testing.T) {
 	const held, size = 4000, 60 << 10
 	h := newHarbor(t)
 	h.Do(`CREATE TABLE manifests (body text)`)
+	h.neverShorten("manifests")
 	t.Cleanup(func() { h.Do(`TRUNCATE keelwright_reserved`) })
 	manifests := &reserve.Rows{Table: "manifests", Columns: []string{"body"}}
 	keep := func(_ context.Context, hold *reserve.Hold, req keelwright.Request) error {

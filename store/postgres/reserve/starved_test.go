@@ -19,6 +19,7 @@ func TestAStarvedServerKeepsNoLockPastFiveGoodSeconds(t *testing.T) {
 	commitAll := func(t *testing.T, pause time.Duration) {
 		h := newHarbor(t)
 		h.ok(h.store.Close())
+		h.neverShorten("bookings")
 		h.configure("application_name = starved")
 		h.store = h.open(book, slots, bookings)
 		var preparing errgroup.Group
