@@ -84,8 +84,13 @@ func check(err error) {
 }
 
 func (b *bank) start(n int, store keelwright.Store, opts ...keelwright.Option) *keelwright.Service {
+	return b.startWith(b.cluster.ServiceProfile(shard.Name(service, n)), store, opts...)
+}
+
+// startWith may be called from any goroutine.
+func (b *bank) startWith(profile string, store keelwright.Store, opts ...keelwright.Option) *keelwright.Service {
 	logger := slog.New(slog.NewTextHandler(b.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	s := must(keelwright.Start(context.Background(), b.cluster.ServiceProfile(shard.Name(service, n)), store, append(opts, keelwright.WithLogger(logger))...))
+	s := must(keelwright.Start(context.Background(), profile, store, append(opts, keelwright.WithLogger(logger))...))
 	b.Cleanup(func() { _ = s.Close() }) // some are meant to be refused
 	return s
 }

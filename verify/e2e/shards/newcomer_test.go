@@ -71,8 +71,9 @@ func TestANewShardRefusesOtherWritersFromItsStartOrDoesNotStart(t *testing.T) {
 			branch := b.newBranch(t).(sqlBranch)
 			var replicas sync.WaitGroup
 			for _, store := range []keelwright.Store{branch.open(), branch.open(), branch.open()} {
+				profile := b.cluster.ServiceProfile(service + ".shard-1")
 				replicas.Go(func() {
-					b.start(1, store)
+					b.startWith(profile, store)
 					if _, err := branch.db.Exec(branch.insert(customerIn(false))); !strings.Contains(fmt.Sprint(err), "belongs to another shard") {
 						t.Errorf("a write to a shard with no slot got %v", err)
 					}
