@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
@@ -14,14 +15,29 @@ import (
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
+type slowToGuard struct {
+	*embedded.DB
+	done chan struct{}
+}
+
+func (s slowToGuard) GuardRows(ctx context.Context) error {
+	select {
+	case <-s.done:
+		return s.DB.GuardRows(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // A new cluster cannot know whether the store is a backup from before a move.
 func TestAShardThatJoinsAnotherClusterServesNothingUntilItIsRepaired(t *testing.T) {
 	s := newShell(t)
 	moving.Lock()
 	defer moving.Unlock()
 	db := openEmptyStore(t)
+	slow := slowToGuard{db, make(chan struct{})}
 	start := func(cluster string) *keelwright.Service {
-		service := must(keelwright.Start(s.ctx, filepath.Join(s.dir, cluster, "services/yard.toml"), db, keelwright.WithShards(1)))
+		service := must(keelwright.Start(s.ctx, filepath.Join(s.dir, cluster, "services/yard.toml"), slow, keelwright.WithShards(1)))
 		t.Cleanup(func() { _ = service.Close() }) // one is refused
 		return service
 	}
@@ -44,6 +60,12 @@ func TestAShardThatJoinsAnotherClusterServesNothingUntilItIsRepaired(t *testing.
 	if err := update(s.ctx); !errors.Is(err, shard.ErrDoubt) {
 		t.Errorf("before the repair, an update gave %v", err)
 	}
+	for began := time.Now(); !strings.Contains(s.ok("status -p new/admin.toml"), "shard repair"); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("while its guard is waiting, the shard is called well")
+		}
+	}
+	close(slow.done)
 	s.ok("issue client " + shard.Mover + " yard --authority new/authority.toml --out mover.toml")
 	s.ok("shard repair yard --shards 1 --profile mover.toml")
 	if err := update(s.ctx); err != nil {

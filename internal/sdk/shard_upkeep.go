@@ -163,10 +163,6 @@ func (p *Participant) AwaitGuard(ctx context.Context) error {
 func (k *slotKeeper) round(ctx context.Context) error {
 	tenure, closed, servesAll := k.tenure.Load(), map[shard.Record]time.Time{}, true
 	inDoubt, ownsAny := false, false
-	defer func() {
-		k.inDoubt.Store(inDoubt)
-		k.serves = ownsAny && !inDoubt
-	}()
 	err := k.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) {
 		// A later tenure means that this process is the one which is behind.
 		restored := r.Phase.Owned() && r.Tenure < tenure
@@ -182,6 +178,8 @@ func (k *slotKeeper) round(ctx context.Context) error {
 		}
 		return shard.Open, time.Since(closed[r]) >= abandonedAfter
 	})
+	k.inDoubt.Store(inDoubt) // before the wait for the guard, so that operators see it meanwhile
+	k.serves = ownsAny && !inDoubt
 	// Until a slot has moved or is in doubt there is nothing to refuse, and a guard may make the service's work wait.
 	if k.closedSince = closed; servesAll {
 		return err

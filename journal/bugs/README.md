@@ -866,7 +866,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-5004](lang-5004-a-repeat-confirmed-a-lost-change.md) | Between a shard's restore and its repair, a keyed repeat confirmed a change that no shard had | fixed |
 | [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | open |
 | [lang-5011](lang-5011-a-bad-key-did-not-fail-the-try.md) | A joined call with a bad shard key was left out, and the rest committed | fixed |
-| [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | open |
+| [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | partly open |
 | [lang-5013](lang-5013-an-oversized-request-is-called-escaped.md) | A request that gRPC cannot read is reported as escaped | open |
 | [ops-5001](ops-5001-an-unused-shard-stopped-every-pause.md) | After a split was called off, the service could never be paused | fixed |
 | [ops-5002](ops-5002-the-replica-role-passed-a-shards-guard.md) | A PostgreSQL shard confirmed another shard's rows in the replica role | fixed |
@@ -892,3 +892,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-5103](core-5103-a-reunited-majority-needs-its-services.md) | A bare majority that has lost touch needs the services of earlier transactions | open |
 | [core-5104](core-5104-status-passed-a-missing-shard.md) | `status NAME` still passed in two cases where a shard was missing | fixed |
 | [sql-5102](sql-5102-the-agent-hid-its-stores-methods.md) | A split stopped a neighbour that was behind an agent | fixed |
+| [flake-3](flake-3-autovacuum-locked-a-tests-table.md) | Autovacuum locked a test's table | fixed |
+| [sql-5105](sql-5105-status-passed-an-unguarded-shard.md) | `status` called a restored shard well while its guard was waiting | fixed |
