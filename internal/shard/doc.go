@@ -20,10 +20,11 @@
 //
 // The package has no sockets, files or clock.
 //
-//	slot.go      slots, and the names of shards
-//	record.go    what a store keeps of a slot, and order.go how that changes
-//	store.go     what a store must offer, page.go what is copied, and digest.go how that is checked
-//	table.go     what a shard tells others, and map.go what they make of it
-//	redirect.go  the answer to work that came to the wrong shard
-//	plan.go      which slots to move or mend next
+//	slot.go        slots, and the names of shards
+//	record.go      what a store keeps of a slot, and order.go how that changes
+//	generation.go  which of two records is the later
+//	store.go       what a store must offer, page.go what is copied, and digest.go how that is checked
+//	table.go       what a shard tells others, and map.go what they make of it
+//	redirect.go    the answer to work that came to the wrong shard
+//	plan.go        which slots to move or mend next
 package shard

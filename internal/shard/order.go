@@ -32,20 +32,6 @@ const (
 // Emptied stands for the name of a move in a slot that a repair has opened without its rows, until the operator has been told.
 const Emptied = 1
 
-// onceEmptied is a bit in the generation of such a slot, which it keeps through every later move.
-const onceEmptied = 1 << 32
-
-// firstMoved is the least generation that a slot's first move gives it. Below that, it was moved by a release that set no such bit.
-const firstMoved = 1 << 16
-
-// Later reports whether one generation follows another. The bit only breaks a tie, since a restore can undo the emptying.
-func Later(a, b uint64) bool { return rank(a) > rank(b) }
-
-func rank(generation uint64) uint64 { return generation%onceEmptied*2 + generation/onceEmptied }
-
-// MayHideALoss reports whether a slot of some generation may have been emptied without a record of that.
-func MayHideALoss(generation uint64) bool { return generation%onceEmptied < firstMoved }
-
 // An Order is one step of a transaction that changes some slots' records.
 type Order struct {
 	Head
@@ -150,7 +136,7 @@ func (s Self) stale(r Record, generation uint64) uint64 {
 	switch {
 	case r.Phase == Leftover:
 		return r.Position
-	case r.Generation == 1 && r.Move == 0 && generation < onceEmptied && s.Tenure <= r.Tenure+1:
+	case r.Generation == 1 && r.Move == 0 && !wasEmptied(generation) && s.Tenure <= r.Tenure+1:
 		return Fenced
 	}
 	return 0
@@ -160,7 +146,7 @@ func (s Self) stale(r Record, generation uint64) uint64 {
 // emptied, or if the backup is older than an earlier restore, and so may be of a past that was abandoned.
 func (s Self) Forsakes(o Head, r Record) bool {
 	next, err := s.Apply(o, r)
-	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && (o.Generation >= onceEmptied || s.Tenure > r.Tenure+1)
+	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && (wasEmptied(o.Generation) || s.Tenure > r.Tenure+1)
 }
 
 func (s Self) ownedBy(o Head) Record {

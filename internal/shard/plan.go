@@ -2,10 +2,7 @@
 
 package shard
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // A Survey has the table of each of a service's shards, by number. They were not read at one moment.
 type Survey []*Table
@@ -49,7 +46,7 @@ func (s Survey) Reminders() (tasks []Task) {
 	entries := make([]Entry, len(s))
 	for shard, t := range s {
 		for slot := Slot(1); slot <= Slots; slot++ {
-			if e := t.Entries[slot]; e.Phase == Absent && e.Generation > 0 && latestOf(s.entries(slot, entries)).Generation >= onceEmptied {
+			if e := t.Entries[slot]; e.Phase == Absent && e.Generation > 0 && wasEmptied(latestOf(s.entries(slot, entries)).Generation) {
 				tasks = append(tasks, Task{shard, Head{Op: Keep, Range: Range{slot, slot}, Move: Emptied, More: true}})
 				break
 			}
@@ -84,7 +81,9 @@ func (s Survey) Sparing() (Task, bool) {
 // or been moved after some restore, which may have undone the move that this shard knows of.
 func mayLackGift(entries []Entry, shard int) bool {
 	given, latest := entries[shard], latestOf(entries).Generation
-	return given.Generation > 0 && !given.Phase.Owned() && (latest >= onceEmptied || latest/movesPerRestore != given.Generation/movesPerRestore)
+	restored := latest&countBits/movesPerRestore != given.Generation&countBits/movesPerRestore
+	repeated := latest&countBits == given.Generation&countBits && latest != given.Generation // in another cluster
+	return given.Generation > 0 && !given.Phase.Owned() && (wasEmptied(latest) || restored || repeated)
 }
 
 // Tidying returns the order that clears away what a move has left of one slot in one store, or the zero Head.
@@ -111,8 +110,11 @@ func Mending(entries []Entry, shard int) Head {
 	wrong := own.Doubt
 	var otherReceives, otherOwns bool
 	for i, e := range entries {
+		if misses(latest.Generation, e.Generation) { // the highest count is of an abandoned past, so its owner lacks a move
+			latest.Generation = join(latest.Generation+1, e.Generation)
+		}
 		if i != shard {
-			wrong = wrong || int(e.Owner) == shard && Later(e.Generation, own.Generation) // callers are sent here, so it must serve them or send them on
+			wrong = wrong || int(e.Owner) == shard && misses(own.Generation, e.Generation) // callers are sent here, so it must serve them or send them on
 			otherReceives, otherOwns = otherReceives || e.Phase == Receiving, otherOwns || e.Phase.Owned()
 		}
 	}
@@ -128,7 +130,7 @@ func Mending(entries []Entry, shard int) Head {
 }
 
 func latestOf(entries []Entry) Entry {
-	return slices.MaxFunc(entries, func(a, b Entry) int { return cmp.Compare(rank(a.Generation), rank(b.Generation)) })
+	return slices.MaxFunc(entries, func(a, b Entry) int { return compare(a.Generation, b.Generation) })
 }
 
 func (e Entry) serves() bool { return e.Phase.Owned() && !e.Doubt }
@@ -182,7 +184,7 @@ func (s Survey) first(wanted func(shard int, slot Slot) Head) (Task, bool) {
 type Move struct {
 	From, To int
 	Range
-	Generation uint64 // that they are to have
+	Generation uint64 // that they are to have, once it is [Dated]
 }
 
 // Balance returns the next move towards an even spread, of at most so many slots, and how many slots have yet to move.
@@ -210,13 +212,12 @@ func (s Survey) Balance(batch int) (m Move, left int) {
 			break
 		}
 		m.First--
-		next := entries[m.First].Generation + 1
-		m.Generation = max(m.Generation%onceEmptied, next%onceEmptied) | (m.Generation|next)&onceEmptied
+		m.Generation = join(m.Generation, entries[m.First].Generation+1)
 	}
 	if m.Generation == 2 {
 		m.Generation = firstMoved
 	}
-	m.Generation = max(m.Generation, s.leastGeneration(m.Generation))
+	m.Generation = join(m.Generation, s.leastGeneration(m.Generation))
 	return m, left
 }
 
@@ -227,7 +228,7 @@ func (s Survey) leastGeneration(like uint64) uint64 {
 	for _, t := range s {
 		restores += max(t.Tenure, 1) - 1
 	}
-	least := like&onceEmptied + restores*movesPerRestore%(firstMoved/2) // which keeps [Table.Moves] in range
+	least := restores * movesPerRestore % (firstMoved / 2) // which keeps [Table.Moves] in range
 	if MayHideALoss(like) {
 		return least
 	}

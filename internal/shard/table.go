@@ -91,7 +91,7 @@ func (t *Table) Any(slots Range, is func(Entry) bool) bool {
 // Moves rises whenever the shard gains or gives up a slot.
 func (t *Table) Moves() (n uint32) {
 	for _, e := range t.Entries {
-		n += uint32(e.Generation % onceEmptied)
+		n += uint32(e.Generation & countBits)
 	}
 	return n
 }
@@ -105,13 +105,14 @@ func Orphan(giver int, table func(shard int) *Table) (_ Slot, heir int) {
 		}
 		for t := table(giver); t != nil && t.Entries[slot].Generation > 0 && !t.Entries[slot].Phase.Owned(); {
 			given := t.Entries[slot]
-			if t = table(int(given.Owner)); t == nil || Later(t.Entries[slot].Generation, given.Generation) {
-				continue
+			if t = table(int(given.Owner)); t == nil {
+				break
 			}
-			if got := t.Entries[slot]; Later(given.Generation, got.Generation) && (got.Phase != Receiving || given.Phase != Leftover) {
+			if got := t.Entries[slot]; misses(got.Generation, given.Generation) && (got.Phase != Receiving || given.Phase != Leftover) {
 				return slot, int(given.Owner)
+			} else if !Later(got.Generation, given.Generation) {
+				break
 			}
-			break
 		}
 	}
 	return None, 0

@@ -5,7 +5,7 @@ const shard = "internal/shard"
 // shardBugs break the rules by which slots move. The model of shards breaks each of them too, by a switch of its own.
 var shardBugs = []bug{
 	{"repair-deletes-the-only-copy", "A repair takes a restored shard's rows for stale, whatever became of their slot.", []edit{
-		{shard, "case r.Generation == 1 && r.Move == 0 && generation < onceEmptied && s.Tenure <= r.Tenure+1:", "case true:"},
+		{shard, "case r.Generation == 1 && r.Move == 0 && !wasEmptied(generation) && s.Tenure <= r.Tenure+1:", "case true:"},
 	}},
 	{"decline-at-another-shard", "A try commits its work at one shard, though another shard of that service has declined.", []edit{
 		{"internal/steps", "t.failIfBeside(t.Declines[earlier:], t.Receipts)", "_ = earlier"},

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
@@ -54,17 +53,19 @@ func redoMove(t *testing.T, emptied bool) {
 
 // The same, but the shards go back in a new cluster, which counts their restores afresh.
 func TestABackupFromAnotherClustersMoveIsNotTakenForOneOfItsRepeat(t *testing.T) {
-	t.Run("the backup is from before that move", func(t *testing.T) { redoMoveElsewhere(t, false) })
-	t.Run("it is from after", func(t *testing.T) {
-		knownbug.Fails(t, "ops-5022")
-		redoMoveElsewhere(t, true)
-	})
+	t.Run("the backup is from before that move", func(t *testing.T) { redoMoveElsewhere(t, false, false) })
+	t.Run("it is from after", func(t *testing.T) { redoMoveElsewhere(t, true, false) })
+	t.Run("the old cluster had counted a restore", func(t *testing.T) { redoMoveElsewhere(t, true, true) })
 }
 
-func redoMoveElsewhere(t *testing.T, afterMove bool) {
+func redoMoveElsewhere(t *testing.T, afterMove, afterRestore bool) {
 	b := newBank(t, newEmbedded).split(2)
 	backUp := func(n int) string { return b.exchange(n, b.branches[n].(embeddedBranch).dir, 0) }
 	monday, latest := []string{backUp(0), backUp(1)}, backUp(1)
+	if afterRestore {
+		b.exchange(1, backUp(1), 1)
+		check(b.mover().Repair(b.ctx(), 2))
+	}
 	if b.moveOnce(); afterMove {
 		latest = backUp(1)
 	}
@@ -77,9 +78,11 @@ func redoMoveElsewhere(t *testing.T, afterMove bool) {
 	b.moveOnce()
 
 	b.exchange(1, latest, 1)
+	_, err := b.dial("audit").Await(b.ctx(), id, service)
+	b.wantError(err, "keelwright shard repair")
 	m := b.mover()
 	m.Discard = true
 	check(m.Repair(b.ctx(), 2))
-	_, err := b.dial("audit").Await(b.ctx(), id, service)
+	_, err = b.dial("audit").Await(b.ctx(), id, service)
 	b.wantError(err, "cannot tell")
 }
