@@ -142,11 +142,11 @@ func (s Self) stale(r Record, generation uint64) uint64 {
 	return 0
 }
 
-// Forsakes reports whether an order gives up a restored slot whose owner may never have got its changes. That is so if the slot has been
-// emptied, or if the backup is older than an earlier restore, and so may be of a past that was abandoned.
+// Forsakes reports whether an order gives up a restored slot whose owner may never have got its changes. That is so unless
+// its rows are known to be stale, since the backup or the owner may be of a past that was abandoned.
 func (s Self) Forsakes(o Head, r Record) bool {
 	next, err := s.Apply(o, r)
-	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && (wasEmptied(o.Generation) || s.Tenure > r.Tenure+1)
+	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && s.stale(r, o.Generation) != Fenced
 }
 
 func (s Self) ownedBy(o Head) Record {

@@ -9,7 +9,7 @@
 **Fix.** Before a restored shard's doubt ends, it is marked as the former owner of an emptied slot is, in two more cases.
 
 - A slot that it had given away has been moved since some restore (`Survey.Warning`). The generation shows that, because of [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md)'s fix.
-- The repair takes a slot from it, and its backup is older than an earlier restore of the same shard (`Self.Forsakes`).
+- The repair takes a slot from it, and its backup is older than an earlier restore of the same shard (`Self.Forsakes`). [shard-5101](shard-5101-giving-way-to-an-abandoned-move.md) widened this.
 
 **Test.** `TestAFormerOwnerThatIsRestoredFromAnAbandonedPastConfirmsNothingOfIt` (`verify/e2e/shards`).
 

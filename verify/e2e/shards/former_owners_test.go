@@ -65,6 +65,25 @@ func TestAFormerOwnerThatIsRestoredFromAnAbandonedPastConfirmsNothingOfIt(t *tes
 	}
 }
 
+// The mirror of that: the target comes back from the abandoned move, and the source gives way to it.
+func TestAShardThatGivesWayToAnAbandonedMoveConfirmsNothingThatItGaveUp(t *testing.T) {
+	r := newRestorer(t)
+	monday := []string{r.backUp(0), r.backUp(1)}
+	r.moveOnce()
+	tuesday := r.backUp(1)
+	r.restore(0, monday[0])
+	r.restore(1, monday[1])
+	check(r.repair(true))
+	id := r.commit(customerAt(shard.Slots) + "/lost")
+	check(r.await(id))
+
+	r.restore(1, tuesday)
+	r.restore(0, r.backUp(0))
+	check(r.repair(true))
+	r.wantError(r.await(id), "cannot tell")
+	check(r.await(r.commit(customerAt(1) + "/repaired")))
+}
+
 // The repair stops, since the former owner now has the only copy. That is when an operator asks what to carry over.
 func TestAFormerOwnerThatIsRestoredDoesNotConfirmTheChangesOfAnEmptiedSlot(t *testing.T) {
 	r, deposit := newRestorer(t), customerAt(shard.Slots)+"/lost"
