@@ -3,6 +3,8 @@ package shard
 import (
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 func TestNoClockTakesAGenerationBackOrChangesItsCount(t *testing.T) {
@@ -34,5 +36,15 @@ func TestARepairOpensASlotAsEmptiedIfItsCountOrItsTimeShowsAMissedMove(t *testin
 		if err != nil || (next.Move == Emptied) != (c.given != c.got) || misses(next.Generation, c.given) {
 			t.Errorf("%s: the record becomes %+v, %v", name, next, err)
 		}
+	}
+}
+
+func TestARepairSeesAMissedMoveOfAnotherClusterWhateverTheClock(t *testing.T) {
+	knownbug.Fails(t, "ops-5022")
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	given, got := Dated(firstMoved, now), Dated(firstMoved, now.AddDate(1, 0, 0))
+	order := Mending([]Entry{{Owner: 1, Generation: given}, {Phase: Doubted, Doubt: true, Owner: 1, Generation: got}}, 1)
+	if !Later(order.Generation, got) {
+		t.Error("the slot is opened as if it had the rows")
 	}
 }
