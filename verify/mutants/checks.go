@@ -41,6 +41,7 @@ var checks = []check{
 	{"SDK's steps", []string{steps, sdk, api}, false, goTest(sdk, "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"model of shards", []string{shard}, false, goTest("verify/model/shards", "TestTheRulesKeepThePromises")},
 	{"moves of slots", []string{sdk, store, shard}, false, goTest("verify/e2e/shards", "TestARepairKeepsTheRowsOfADisk.*|TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
+	{"pasts of shards", []string{shard}, false, goTest("verify/e2e/shards", "TestABackupFromAnother.*|TestAShardThatGivesWay.*|TestAFormerOwnerThatIsRestoredFromAn.*|TestARestoredLeftoverIsKept.*")},
 	{"whole services", []string{protocol}, false, goTest("verify/e2e/shards", "TestAnEmptyStoreDoesNotReplace.*")},
 	{"awaiting shards", []string{sdk, api}, false, goTest("verify/e2e/shards", "TestAwaitingAServiceFails.*|TestAShardRefusesAnID.*")},
 	{"tags of parts", []string{sdk}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},

@@ -7,6 +7,21 @@ var shardBugs = []bug{
 	{"repair-deletes-the-only-copy", "A repair takes a restored shard's rows for stale, whatever became of their slot.", []edit{
 		{shard, "case r.Generation == 1 && r.Move == 0 && !wasEmptied(generation) && s.Tenure <= r.Tenure+1:", "case true:"},
 	}},
+	{"undated-move", "Two clusters' moves of a slot give it the same generation.", []edit{
+		{shard, "return join(generation, ms/1000<<33|ms%1000<<22)", "return generation + ms*0"},
+	}},
+	{"abandoned-count-wins", "A repair trusts the highest count, though a later move has a lower one.", []edit{
+		{shard, "latest.Generation = join(latest.Generation+1, e.Generation)", "_ = e"},
+	}},
+	{"gives-way-unmarked", "A shard that gives a slot up to an abandoned past goes on confirming its rows.", []edit{
+		{shard, "s.stale(r, o.Generation) != Fenced", "(wasEmptied(o.Generation) || s.Tenure > r.Tenure+1)"},
+	}},
+	{"former-owner-unwarned", "A shard that is restored from an abandoned past confirms what it gave away there.", []edit{
+		{shard, "(wasEmptied(latest) || restored || repeated)", "(wasEmptied(latest) || restored && false || repeated)"},
+	}},
+	{"unsafe-leftover-not-spared", "A repair deletes restored leftovers that their slot's owner may lack.", []edit{
+		{shard, "e.Phase == Leftover && e.Move != Emptied && mayLackGift(", "false && e.Move != Emptied && mayLackGift("},
+	}},
 	{"decline-at-another-shard", "A try commits its work at one shard, though another shard of that service has declined.", []edit{
 		{"internal/steps", "t.failIfBeside(t.Declines[earlier:], t.Receipts)", "_ = earlier"},
 	}},
