@@ -25,7 +25,7 @@ const (
 // move takes slots to another shard. It returns how long they were closed, and how much of that went on
 // pages that were not small, which is what a smaller move would save.
 func (m *Mover) move(ctx context.Context, move shard.Move) (closed, copying time.Duration, err error) {
-	head := shard.Head{Range: move.Range, Move: rand.Uint64(), Generation: shard.Dated(move.Generation, time.Now()), Owner: uint16(move.To)}
+	head := shard.Head{Range: move.Range, Move: rand.Uint64(), Generation: move.Generation, Owner: uint16(move.To)}
 	if _, err := m.commit(ctx, move.To, shard.Receive, head, nil); err != nil {
 		return 0, 0, err
 	}

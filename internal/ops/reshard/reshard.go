@@ -127,7 +127,7 @@ func (m *Mover) Spread(ctx context.Context, shards int) error {
 }
 
 func (m *Mover) spread(ctx context.Context, shards int, carry func(shard.Move) (closed, copying time.Duration, _ error)) error {
-	batch := 1
+	batch, began := 1, time.Now() // one time for all its moves keeps the shards' tables short
 	return m.persist(ctx, shards, func(s shard.Survey) (bool, error) {
 		if task, has := s.Emptied(); has {
 			return false, m.tellEmptied(ctx, s, task)
@@ -152,6 +152,7 @@ func (m *Mover) spread(ctx context.Context, shards int, carry func(shard.Move) (
 			m.Report("%s has %d shards, with an equal share each", m.Service, len(s))
 			return true, nil
 		}
+		move.Generation = shard.Dated(move.Generation, began)
 		closed, copying, err := carry(move)
 		if err != nil {
 			batch = max(batch/2, 1) // its pages may have been too much for the store
