@@ -61,7 +61,7 @@ func TestARepairEmptiesNoSlotAtAShardThatWouldNotSaySo(t *testing.T) {
 	check(b.mover().Repair(b.ctx(), 2))
 }
 
-// The Await of 28b0bb78 is this one question.
+// The Await of 28b0bb78 is this one question. Today's acceptors refuse that client, so this stands for one behind those of 9d016a19.
 func TestAClientFromBeforeShardsIsNotToldThatALostPartWasApplied(t *testing.T) {
 	t.Parallel()
 	story := func(t *testing.T, lost bool) {
