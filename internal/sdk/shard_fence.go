@@ -27,6 +27,7 @@ type sharding struct {
 	store   shard.Store
 	initial shard.Self    // with the tenure in which it became a shard
 	tenure  atomic.Uint64 // one more than its store's generation now; 0 until the acceptors have said
+	joins   atomic.Uint32 // how many clusters its store has been in before this one
 	told    chan struct{} // closed once they have
 	uses    sync.Map      // from *openWork to *slotUse
 
@@ -120,6 +121,7 @@ func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID,
 	if s == nil {
 		return protocol.StoreID(id), p.checkWhole(ctx)
 	}
+	s.joins.Store(p.tenure.Marks()[0].Number - 1)
 	if records, err := s.store.ReadSlots(ctx); err == nil && len(records) == 0 {
 		s.wasWhole.Store(true)
 	}
@@ -215,6 +217,7 @@ func (p *Participant) adviceOnShards(b protocol.Binding) string {
 func (s *sharding) self() shard.Self {
 	self := s.initial
 	self.Tenure = s.tenure.Load()
+	self.Restores = s.joins.Load() + uint32(max(self.Tenure, s.initial.Tenure)-s.initial.Tenure)
 	return self
 }
 
@@ -240,7 +243,7 @@ func (s *sharding) table(ctx context.Context) (*shard.Table, error) {
 		return nil, fmt.Errorf("the store has records of %d slots, and should have %d", len(records), shard.Slots)
 	}
 	self := s.self()
-	t := &shard.Table{Tenure: self.Tenure}
+	t := &shard.Table{Tenure: self.Tenure, Restores: self.Restores}
 	for i, b := range records {
 		r, err := s.decode(b)
 		if err != nil {

@@ -39,6 +39,30 @@ func TestARepairOpensASlotAsEmptiedIfItsCountOrItsTimeShowsAMissedMove(t *testin
 	}
 }
 
+func TestAMoveCountsRestoresAndNotShards(t *testing.T) {
+	generation := func(shards int, restores uint32) uint64 {
+		s := make(Survey, shards)
+		for n := range s {
+			s[n] = must(DecodeTable((&Table{Tenure: 2 + uint64(restores), Restores: restores}).Encode()))
+		}
+		for slot := 1; slot <= Slots; slot++ {
+			s[0].Entries[slot] = Entry{Phase: Open, Generation: 1}
+		}
+		m, _ := s.Balance(1)
+		return m.Generation
+	}
+	if first, again := generation(4, 0), generation(2, 1); !Later(again, first) || first != generation(2, 0) {
+		t.Errorf("a move to four shards gives %d, and one to two after a restore %d", first, again)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
 func TestARepairSeesAMissedMoveOfAnotherClusterWhateverTheClock(t *testing.T) {
 	knownbug.Fails(t, "ops-5022")
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)

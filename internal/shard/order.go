@@ -110,7 +110,7 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 			next.Move++ // any other name will do, but for the 0 of a record that no order has touched
 		}
 	case Settle:
-		ok, next = o.Tenure == s.Tenure && (Later(o.Generation, r.Generation) || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
+		ok, next = uint32(o.Tenure) == uint32(s.Tenure) && (Later(o.Generation, r.Generation) || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
 		if next.Phase == Leftover && o.More {
 			next.Position = s.stale(r, onceEmptied)
 		} else if next.Phase == Leftover {
@@ -142,11 +142,11 @@ func (s Self) stale(r Record, generation uint64) uint64 {
 	return 0
 }
 
-// Forsakes reports whether an order gives up a restored slot whose owner may never have got its changes. That is so unless
-// its rows are known to be stale, since the backup or the owner may be of a past that was abandoned.
+// Forsakes reports whether an order gives up a restored slot whose owner may never have got its changes. That is so if the slot has been
+// emptied, or if this is not the shard's first restore, since its backup or the owner's may then be of a past that was abandoned.
 func (s Self) Forsakes(o Head, r Record) bool {
 	next, err := s.Apply(o, r)
-	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && s.stale(r, o.Generation) != Fenced
+	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && (wasEmptied(o.Generation) || s.Restores > 1 || s.Tenure > r.Tenure+1)
 }
 
 func (s Self) ownedBy(o Head) Record {

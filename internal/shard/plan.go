@@ -80,9 +80,10 @@ func (s Survey) Sparing() (Task, bool) {
 // mayLackGift reports whether a slot that a shard has given away may now lack what it gave. The slot has then been emptied,
 // or been moved after some restore, which may have undone the move that this shard knows of.
 func mayLackGift(entries []Entry, shard int) bool {
-	given, latest := entries[shard], latestOf(entries).Generation
+	given, owner := entries[shard], latestOf(entries)
+	latest := owner.Generation
 	restored := latest&countBits/movesPerRestore != given.Generation&countBits/movesPerRestore
-	repeated := latest&countBits == given.Generation&countBits && latest != given.Generation // in another cluster
+	repeated := latest != given.Generation && (latest&countBits == given.Generation&countBits || owner.Owner == given.Owner) // after a restore that was not counted
 	return given.Generation > 0 && !given.Phase.Owned() && (wasEmptied(latest) || restored || repeated)
 }
 
@@ -226,7 +227,7 @@ func (s Survey) Balance(batch int) (m Move, left int) {
 func (s Survey) leastGeneration(like uint64) uint64 {
 	var restores uint64
 	for _, t := range s {
-		restores += max(t.Tenure, 1) - 1
+		restores += uint64(t.Restores)
 	}
 	least := restores * movesPerRestore % (firstMoved / 2) // which keeps [Table.Moves] in range
 	if MayHideALoss(like) {

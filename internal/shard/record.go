@@ -64,13 +64,15 @@ type Self struct {
 	Shard  uint16
 	Holder uint64 // a hash of its name. Two shards in one store would delete each other's rows
 	Tenure uint64 // follows the generation under which the acceptors have its store, which every restore raises
+
+	Restores uint32 // since it became a shard in this cluster, and one for each earlier cluster of its store
 }
 
 // NewSelf returns the shard that is served under a name.
 func NewSelf(name string, tenure uint64) Self {
 	_, shard := Split(name)
 	hash := sha256.Sum256([]byte(name))
-	return Self{uint16(shard), binary.BigEndian.Uint64(hash[:]), tenure}
+	return Self{Shard: uint16(shard), Holder: binary.BigEndian.Uint64(hash[:]), Tenure: tenure}
 }
 
 // HolderIn returns the name of the service's shard that the record belongs to, or else the service's.

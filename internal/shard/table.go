@@ -23,10 +23,12 @@ func (s Self) Entry(r Record) Entry {
 	return e
 }
 
-// A Table is what a shard tells others of itself. Its bytes are the tenure, and then a [run] for each run of equal entries.
+// A Table is what a shard tells others of itself. Its bytes are the restores and the tenure, four each, and then a [run] for each run
+// of equal entries. 9d016a19 takes both numbers for the tenure, and only hands that back.
 type Table struct {
-	Tenure  uint64
-	Entries [Slots + 1]Entry // by slot
+	Tenure   uint64
+	Restores uint32           // see [Self]
+	Entries  [Slots + 1]Entry // by slot
 }
 
 type run struct {
@@ -36,7 +38,7 @@ type run struct {
 
 // Encode returns the table's bytes.
 func (t *Table) Encode() []byte {
-	b := binary.BigEndian.AppendUint64(nil, t.Tenure)
+	b := binary.BigEndian.AppendUint64(nil, uint64(t.Restores)<<32|t.Tenure)
 	for slot := Slot(1); slot <= Slots; slot++ {
 		if slot == Slots || t.Entries[slot] != t.Entries[slot+1] {
 			b, _ = binary.Append(b, binary.BigEndian, run{slot, t.Entries[slot]})
@@ -49,6 +51,7 @@ func (t *Table) Encode() []byte {
 func DecodeTable(b []byte) (*Table, error) {
 	t := new(Table)
 	n, err := binary.Decode(b, binary.BigEndian, &t.Tenure)
+	t.Restores, t.Tenure = uint32(t.Tenure>>32), uint64(uint32(t.Tenure))
 	for slot := Slot(1); slot <= Slots && err == nil; {
 		var r run
 		b = b[n:]

@@ -6,7 +6,7 @@
 
 **Cause.** Both moves gave the slots the same generation.
 
-**Fix.** A move's least generation rises with the shards' tenures, which every restore raises. A move that `9d016a19` has made twice stays as it is.
+**Fix.** A move's least generation rises with the number of the shards' restores; [shard-5103](shard-5103-a-move-to-fewer-shards.md) corrected how those are counted. A move that `9d016a19` has made twice stays as it is.
 
 **Test.** `TestABackupFromAnUndoneMoveIsNotTakenForOneOfItsRepeat` (`verify/e2e/shards`).
 

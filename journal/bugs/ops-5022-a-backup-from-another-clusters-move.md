@@ -13,10 +13,10 @@ The count still orders generations, and the time breaks a tie. If some shard kno
 
 - To order by time alone would let a wrong clock bring ops-4002 back. To put the time in the count would overflow `Table.Moves`, which stores keep in 32 bits.
 - A hash of the cluster makes two pasts differ, but half of the time the abandoned one seems the later.
-- To count the clusters that a store has joined needs a new field in a shard's table. It also fails if one backup is taken to two clusters in turn.
+- To count the clusters that a store has joined is not enough, though a shard now does that too. It fails if one backup is taken to two clusters in turn, or if the old cluster saw more restores.
 - To refuse such a backup would keep an operator from what may be the only one.
 
-**What remains.** The loss is still hidden if the command's clock showed an earlier time at the second move than at the first, or if `9d016a19` made the second.
+**What remains.** The loss can still be hidden if the command's clock showed an earlier time at the second move than at the first, or if `9d016a19` made the second.
 A source could keep the random name of each move, for a repair to compare with the target's. That needs no clock, but changes the records and the tables.
 
 **Tests.** `TestABackupFromAnotherClustersMoveIsNotTakenForOneOfItsRepeat` (`verify/e2e/shards`), and those in `internal/shard/generation_test.go`, where the case of the wrong clock is expected to fail.

@@ -6,9 +6,11 @@
 
 **Cause.** A shard that gives a slot up in a repair was marked only if its own backup was older than an earlier restore. Here it was the target's that was.
 
-**Fix.** It is marked unless its rows of the slot are known to be stale, by the rule that already says which leftovers may be deleted (`Self.Forsakes`). That holds only for a first shard's record that no move or repair has touched.
-To compare the restores that the winning generation counts with the record's tenure would mark less. But that count is a sum over all shards, and begins afresh in a new cluster, so it would miss cases.
+**Fix.** It is marked at every restore but its first (`Self.Forsakes`), since only an earlier one can have abandoned a past. Joining another cluster counts as a restore.
+
+**What failed.** A first fix marked it unless its rows were known to be stale. That would have ended `Await` after the first restore of any later shard across a move.
+To compare the restores that the winning generation counts with the record's tenure would mark less. But that count is a sum over all shards, so it would miss cases.
 
 **Test.** `TestAShardThatGivesWayToAnAbandonedMoveConfirmsNothingThatItGaveUp` (`verify/e2e/shards`).
 
-**Cost.** A shard may be restored to before it gave away a slot that it had received, begun to move, or had repaired. `Await` then says that it cannot tell, for all of that shard's earlier transactions, even if nothing is lost.
+**Cost.** If a shard's second or later restore takes it to before it gave a slot away, `Await` says that it cannot tell, for all of that shard's earlier transactions, even if nothing is lost.

@@ -138,6 +138,20 @@ func TestAFormerOwnerThatIsRestoredConfirmsWhatItsHeirHas(t *testing.T) {
 	}
 }
 
+// Each shard has the first one's setting, and so a tenure above the least. Neither that nor a second move is a restore.
+func TestAfterGrowingTwiceAShardsFirstRestoreLeavesItsAwaitsAlone(t *testing.T) {
+	b := newBank(t, newEmbedded).split(1)
+	b.add(keelwright.WithShards(1))
+	r := &restorer{b, [2]uint64{1}}
+	id := r.commit(customerAt(shard.Slots) + "/kept")
+	check(b.mover().Spread(b.ctx(), 2))
+	b.add(keelwright.WithShards(1))
+	check(b.mover().Spread(b.ctx(), 3))
+	r.restore(0, r.backUp(0))
+	check(b.mover().Repair(b.ctx(), 3))
+	check(r.await(id))
+}
+
 // The backup was made between a move's switch and its deletion, when the rows were stale.
 func TestARestoredLeftoverIsKeptIfItsSlotHasBeenEmptied(t *testing.T) {
 	r, deposit := newRestorer(t), customerAt(shard.Slots)+"/only"
