@@ -14,13 +14,19 @@ var shardBugs = []bug{
 		{shard, "latest.Generation = join(latest.Generation+1, e.Generation)", "_ = e"},
 	}},
 	{"gives-way-unmarked", "A shard that gives a slot up to an abandoned past goes on confirming its rows.", []edit{
-		{shard, "s.stale(r, o.Generation) != Fenced", "(wasEmptied(o.Generation) || s.Tenure > r.Tenure+1)"},
+		{shard, "s.Restores > 1", "false"},
 	}},
 	{"former-owner-unwarned", "A shard that is restored from an abandoned past confirms what it gave away there.", []edit{
 		{shard, "(wasEmptied(latest) || restored || repeated)", "(wasEmptied(latest) || restored && false || repeated)"},
 	}},
 	{"unsafe-leftover-not-spared", "A repair deletes restored leftovers that their slot's owner may lack.", []edit{
 		{shard, "e.Phase == Leftover && e.Move != Emptied && mayLackGift(", "false && e.Move != Emptied && mayLackGift("},
+	}},
+	{"new-shard-counts-as-restore", "A move takes each shard's first tenure for a restore.", []edit{
+		{shard, "restores += uint64(t.Restores)", "restores += t.Tenure - 1"},
+	}},
+	{"old-client-hears-first-shard", "An acceptor lets a client from before shards take the first one's word for its service.", []edit{
+		{protocol, "return to.BeforeShards && len(m.Body) > 0", "return false && len(m.Body) > 0"},
 	}},
 	{"decline-at-another-shard", "A try commits its work at one shard, though another shard of that service has declined.", []edit{
 		{"internal/steps", "t.failIfBeside(t.Declines[earlier:], t.Receipts)", "_ = earlier"},
