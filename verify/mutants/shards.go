@@ -17,7 +17,7 @@ var shardBugs = []bug{
 		{shard, "s.Restores > 1", "false"},
 	}},
 	{"former-owner-unwarned", "A shard that is restored from an abandoned past confirms what it gave away there.", []edit{
-		{shard, "(wasEmptied(latest) || restored || repeated)", "(wasEmptied(latest) || restored && false || repeated)"},
+		{shard, "(wasEmptied(latest) || restored || repeated)", "(wasEmptied(latest) || false && (restored || repeated))"},
 	}},
 	{"unsafe-leftover-not-spared", "A repair deletes restored leftovers that their slot's owner may lack.", []edit{
 		{shard, "e.Phase == Leftover && e.Move != Emptied && mayLackGift(", "false && e.Move != Emptied && mayLackGift("},
