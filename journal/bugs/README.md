@@ -633,7 +633,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [open-4](open-4-a-part-with-no-origin.md) | An abort of a part that `28b0bb78` made can delete another row after its table is replaced | open |
 | [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passed some of the reservations' guards | open |
 | [open-6](open-6-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
-| [open-7](open-7-old-programs-at-a-split.md) | A program of `28b0bb78` that remains after a split can be answered wrongly | open |
+| [open-7](open-7-old-programs-at-a-split.md) | A program of `28b0bb78` that remains after a split can be answered wrongly | partly open |
 | [open-11](open-11-a-setting-that-no-text-shows.md) | A setting that no text shows could commit another value than the plain database | fixed |
 | [open-16](open-16-a-harmless-pause-of-triggers.md) | An aborted reservation stays held if triggers were disabled for a moment | open |
 | [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` could not abort a claim with routines that it made after `Migrate` | fixed |
@@ -884,7 +884,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-5010](ops-5010-a-reminder-of-a-second-loss-was-ignored.md) | A former owner that remembered one loss ignored the reminder of a later one | fixed |
 | [ops-5011](ops-5011-a-restored-leftover-was-called-stale.md) | A repair deleted the only copy of an emptied slot, which a backup had as a leftover | fixed |
 | [ops-5021](ops-5021-rotate-gave-a-replaced-machine-a-key.md) | `rotate` gave a replaced machine a valid key | fixed |
-| [ops-5022](ops-5022-a-backup-from-another-clusters-move.md) | After a move was made again in a new cluster, a repair hides a restored target's loss | open |
+| [ops-5022](ops-5022-a-backup-from-another-clusters-move.md) | After a move was made again in a new cluster, a repair hides a restored target's loss | partly open |
 | [ops-5023](ops-5023-a-keyed-call-in-a-pause-is-unknown.md) | The guide said that every call which a pause outlasts is busy | fixed |
 | [record-5002](record-5002-a-commit-took-a-new-disks-word.md) | After one `rejoin`, `Commit` called a service that was only down invalid | fixed |
 | [sql-5902](sql-5902-an-uncounted-cascade-had-no-look.md) | An abort cascaded to an orphan in a table with a trigger for each statement | fixed |
@@ -894,3 +894,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-5102](sql-5102-the-agent-hid-its-stores-methods.md) | A split stopped a neighbour that was behind an agent | fixed |
 | [flake-3](flake-3-autovacuum-locked-a-tests-table.md) | Autovacuum locked a test's table | fixed |
 | [sql-5105](sql-5105-status-passed-an-unguarded-shard.md) | `status` called a restored shard well while its guard was waiting | fixed |
+| [shard-5101](shard-5101-giving-way-to-an-abandoned-move.md) | A shard that gave way to an abandoned move still confirmed the rows that it gave up | fixed |
+| [shard-5102](shard-5102-a-new-shard-counted-as-a-restore.md) | After a service had grown twice, a shard's first restore ended `Await` for its earlier transactions | fixed |
+| [shard-5103](shard-5103-a-move-to-fewer-shards.md) | A move that was made again to fewer shards got the same generation, and a repair hid a loss | fixed |
