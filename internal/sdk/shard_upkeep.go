@@ -86,6 +86,9 @@ func (s *sharding) guardIfNew(ctx context.Context, names []string) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, newShardWait)
 	defer cancel()
+	if s.isSurelyOld(ctx, store) {
+		return nil
+	}
 	attempt := func() error {
 		if had, err := s.hasHadSlot(ctx); had || err != nil {
 			return err
@@ -109,6 +112,17 @@ func (s *sharding) guardIfNew(ctx context.Context, names []string) (err error) {
 		}
 	}
 	return fmt.Errorf("the shard was not started, since it may be new, and could not refuse the other shards' rows: %v", err)
+}
+
+// isSurelyOld does not wait long for the slots, since maintenance of their table may be waiting for a part that this shard holds.
+func (s *sharding) isSurelyOld(ctx context.Context, store shard.OpenStore) bool {
+	soon, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if had, err := s.hasHadSlot(soon); err == nil {
+		return had
+	}
+	unused, err := store.IsUnused(ctx)
+	return !unused && err == nil
 }
 
 // newShardAttempts allows for replicas that add the same guard together.
