@@ -180,3 +180,52 @@ func TestNoRelayTakesAnEventThatAnotherServiceLeftBeforeItsUpgrade(t *testing.T)
 		t.Error("billing has published an event of customs")
 	}
 }
+
+// Customs has left a part in the fence, as its store would. It has a lease only if its outbox has that store's pool.
+func TestARelayOfAPlainPoolTakesNoEventOfAnotherService(t *testing.T) {
+	t.Parallel()
+	relayForCustoms := func(t *testing.T, hasLease bool, watch time.Duration) {
+		server, err := localdb.New(localdb.Postgres)
+		check(t, err)
+		defer server.Close()
+		ctx, cluster := keelwright.Outside(t.Context()), keelwrighttest.New(t)
+		open := func(service string) (*sql.DB, *outbox.Outbox) {
+			profile, err := os.ReadFile(cluster.ServiceProfile(service))
+			check(t, err)
+			pool, _, err := postgres.OpenDB(ctx, server.DSN(""), keelwright.WithProfile(profile))
+			check(t, err)
+			box, err := outbox.Open(ctx, pool)
+			check(t, err)
+			return pool, box
+		}
+		pool, box := open("billing")
+		defer pool.Close()
+		if hasLease {
+			pool, _ := open("customs")
+			defer pool.Close()
+		}
+		plain, err := server.Open("")
+		check(t, err)
+		defer plain.Close()
+		nameless, err := outbox.Open(ctx, plain)
+		check(t, err)
+		for _, service := range []string{"billing", "customs"} {
+			_, err = plain.Exec(`INSERT INTO keelwright_fence (part, vetoed) VALUES ($1, FALSE)`, []byte(strings.Repeat("a", len(keelwright.ID{}))+service))
+			check(t, err)
+		}
+		check(t, box.Add(ctx, pool, outbox.Event{Topic: "booked", Key: "billing"}))
+		var customs broker
+		defer relay(nameless, customs.publish)()
+		for began := time.Now(); len(customs.payloads("billing")) == 0 && time.Since(began) < watch; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if len(customs.payloads("billing")) > 0 {
+			t.Error("customs has published an event of billing")
+		}
+	}
+	t.Run("control", func(t *testing.T) { relayForCustoms(t, true, time.Second) })
+	t.Run("no lease", func(t *testing.T) {
+		knownbug.Fails(t, "sql-5104")
+		relayForCustoms(t, false, 30*time.Second)
+	})
+}
