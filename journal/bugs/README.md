@@ -897,3 +897,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-5101](shard-5101-giving-way-to-an-abandoned-move.md) | A shard that gave way to an abandoned move still confirmed the rows that it gave up | fixed |
 | [shard-5102](shard-5102-a-new-shard-counted-as-a-restore.md) | After a service had grown twice, a shard's first restore ended `Await` for its earlier transactions | fixed |
 | [shard-5103](shard-5103-a-move-to-fewer-shards.md) | A move that was made again to fewer shards got the same generation, and a repair hid a loss | fixed |
+| [sql-5103](sql-5103-a-replica-starts-behind-maintenance.md) | A replica that starts while maintenance waits for its held part never finishes that part | open |
+| [sql-5104](sql-5104-a-plain-pools-relay-counts-only-leases.md) | A relay of a pool from `sql.Open` takes another service's events, although the fence shows two services | open |
