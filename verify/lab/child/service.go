@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"strconv"
@@ -116,10 +117,10 @@ func (o oneService) Held(ctx context.Context) ([]keelwright.Part, error) {
 	return slices.DeleteFunc(held, func(part keelwright.Part) bool { return part.Service != o.name }), err
 }
 
-// Identity gives every store the same one. A store that is wiped then passes for its own earliest backup, and
-// is served on the lab's word, so that the run can show what was lost.
+// Identity depends only on the node's name. A store that is wiped then passes for its own earliest backup, and
+// is served on the lab's word, so that the run can show what was lost. Stores with the same one would be taken for one store.
 func (s *stock) Identity(ctx context.Context, _ uint64) (uint64, error) {
-	return s.store.Identity(ctx, 1)
+	return s.store.Identity(ctx, uint64(crc32.ChecksumIEEE([]byte(s.child.node.Name)))+1)
 }
 
 func (s *stock) openEmbedded() (err error) {
