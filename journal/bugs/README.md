@@ -866,7 +866,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [lang-5004](lang-5004-a-repeat-confirmed-a-lost-change.md) | Between a shard's restore and its repair, a keyed repeat confirmed a change that no shard had | fixed |
 | [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | open |
 | [lang-5011](lang-5011-a-bad-key-did-not-fail-the-try.md) | A joined call with a bad shard key was left out, and the rest committed | fixed |
-| [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | partly open |
+| [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | open |
 | [lang-5013](lang-5013-an-oversized-request-is-called-escaped.md) | A request that gRPC cannot read is reported as escaped | open |
 | [ops-5001](ops-5001-an-unused-shard-stopped-every-pause.md) | After a split was called off, the service could never be paused | fixed |
 | [ops-5002](ops-5002-the-replica-role-passed-a-shards-guard.md) | A PostgreSQL shard confirmed another shard's rows in the replica role | fixed |
@@ -899,3 +899,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-5103](shard-5103-a-move-to-fewer-shards.md) | A move that was made again to fewer shards got the same generation, and a repair hid a loss | fixed |
 | [sql-5103](sql-5103-a-replica-starts-behind-maintenance.md) | A replica that starts while maintenance waits for its held part never finishes that part | open |
 | [sql-5104](sql-5104-a-plain-pools-relay-counts-only-leases.md) | A relay of a pool from `sql.Open` takes another service's events, although the fence shows two services | open |
+| [check-5001](check-5001-the-labs-stores-had-one-identity.md) | The lab's stores all had one identity, and `old-disk` collapsed | fixed |
+| [lang-5101](lang-5101-prismas-arguments-were-read-late.md) | Prisma's arguments were read a turn late | fixed |
