@@ -35,23 +35,31 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 | the fixes of old and empty disks | core-4111 | 1 | 0 | 0 | 1 |
 | the fix of open-13, and the outbox's second | core-4301 and 4302 | 1 | 0 | 1 | 2 |
 | the promises at `b66163f6` | record-4301 | 0 | 0 | 1 | 1 |
+| the core at `29e2a279`, with a record of 822,000 calls | record-5001 and 5002 | 0 | 1 | 1 | 0 |
+| the clients and connectors at `29e2a279`, and its leads | lang-5001 to 5005, and 5011 to 5013 | 5 | 2 | 1 | 3 |
+| the operator's tools at `29e2a279`, and its leads | ops-5001 to 5011, and 5021 to 5023 | 7 | 1 | 6 | 1 |
+| the fixes of core-9, `pause` and `status` | core-5101 to 5104 | 0 | 0 | 4 | 4 |
+| the fixes of orphans, guards and relays | sql-5101 to 5105 | 1 | 3 | 1 | 1 |
+| the fixes of restored shards and of Prisma | shard-5101 to 5103, and lang-5101 | 3 | 0 | 1 | 2 |
+| an earlier lead, and a reading of the changes | sql-5901 and 5902 | 1 | 1 | 0 | 1 |
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
 Leads that nobody has followed:
 
-- Two MySQL users that start together may drop each other's triggers. No move in MySQL was seen to finish after a failover, on overloaded cores.
+- Two MySQL users that start together may drop each other's triggers. Three replicas that started together left nine triggers for three.
 - A proxy may hide a restart of a service that keeps its own records from its agent.
 - A counter that is NULL may fail every stated difference, and a referring table's column named `u` may make a guard's query ambiguous.
 - Java may refuse pgjdbc's own pool, and TypeScript an `acquire` listener that sets each client up only once.
 - Another service's overload may turn a keyed conflict into *unknown*.
 - One load of the libraries said once that its events differed, and another (seed 3301) had three calls fail after its faults had ended. Neither recurred or was traced.
 - On starved cores after the fix of open-13, calls failed for 10 to 14 s after PostgreSQL's failover with two groups, and MySQL with replicas of both releases timed out for most of 90 s.
-- A restored shard may say that it is ready although its guard has failed, and the guard passes over the replica role.
-- A shard's backup from a past that was given up may pass unnoticed if its move was later than those that were kept.
-- Events with one key from different shards may have no order, and a neighbour's stuck events may block a move.
-- A dump of a standby that lags may have half a booking, and the guide does not say to dump the primary.
-- `rejoin` may accept a stale profile if its only peer runs `9d016a19`. A second `replace` at the same address may be taken for a repeat of the first.
+- A neighbour's stuck events may block a move.
+- If `replace` is interrupted, and its machine then serves from a copy of the folder and is lost, a repeat offers the same key again. That was seen twice.
+- Ninety flaps of a link left 258 series, and nothing limits those. Hours of flapping were not tried.
+- record-5001 may also strike the window of plain commits. Many retried keys in a lost group may use up a SQL service's connections.
+- An embedded `Update` may be recorded only by a retiring group, after its handover.
+- Reservations behind an alias of PgBouncer may use that alias at the standbys. A new shard may not be guarded at its start if a neighbour has used its database.
 - On a starved machine, `verify/e2e/shards` once found a service not connected, and once no majority. Neither was traced.
 
 ## The promises, checked again
@@ -91,11 +99,31 @@ A reader of the changes since `11818bf8` found these looser, and justified:
 - A MySQL part may make up to two more statements (sql-5), and a store may be read once for each commit (open-8).
 - check-10, check-4202 and open-24 are marked in more of the audit's scenarios.
 
-That reader objected to two marks, which passed late locks and answers on starved cores as other bugs. They now have their own ids, check-4204 and record-2201, and end at 6 s. They still cover answers, which the reader did not want.
+That reader objected to two marks, which passed late locks and answers on starved cores as other bugs. They now have their own ids, check-4204 and record-2201, and end at 6 s. They no longer cover answers.
 The sample that `scripts/test` runs has its databases at a third of their load, after `mysql-replicas` missed two leases for a cause that nobody traced. [The rest](loose-and-unsteady-checks.md) is as strict or stricter.
 
 A queue for one row was also allowed to end in conflicts, after it had failed under load. We undid that, and the test now runs by itself.
 One case of `TestJoinedStatements` failed once for a lock conflict, probably with its own aborted try. It now returns that to `Run`, which a later reader found justified.
+
+A reader of the changes since `befb5cb8` found these looser, and justified:
+
+- The audit counts open-21 from the restarts that an id's epoch has seen, since the product does.
+- Three tests of reservations keep autovacuum from shortening their table ([flake-3](bugs/flake-3-autovacuum-locked-a-tests-table.md)). Only one had failed.
+
+That reader also caught two weakenings of the guarantees, which were undone, and sql-5902.
+It found the arguments sound for core-2 in groups of three, guard-3103, core-3105, limit-7, lang-1009, open-10 and limit-6. It saw a fix left to try for these:
+
+| bug | left to try |
+| --- | --- |
+| core-8 | The model's fix. |
+| open-9 | Ask a service that is up before each abort. |
+| core-9 | A fence in every store. |
+| open-8 | With one group, lists that give only what is new. |
+| open-13 | Bar the late commit, or accept for the embedded store the lateness that SQL stores have. |
+| open-4 | Hold every abort that has no origin. |
+| open-5 | Save the step's transaction id. Parts that ran a trigger now miss some orphans that `29e2a279` spared. |
+| limit-13 | Date keys again, or have an owner's migration set the default. |
+| ops-5009 | Refuse without an operator's word. |
 
 ## Tests that failed on a crowded machine
 
