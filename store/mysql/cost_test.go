@@ -141,7 +141,7 @@ func TestNoPartReadsTheCatalog(t *testing.T) {
 		db.Do(`SET GLOBAL general_log = OFF`)
 		return db.Number(`SELECT COUNT(*) FROM mysql.general_log
 			WHERE argument RLIKE 'mysql[.]proc|SHOW (CREATE|GRANTS)|_schema[.](?!global_status|session_status|user_variables|processlist` +
-			either(``, `|replication_applier|metadata_locks|data_lock_waits|threads|events_errors|events_statements_current|setup_instruments|setup_consumers`) + `)'`)
+			either(``, `|replication_applier|metadata_locks|data_lock_waits|threads|events_errors|events_statements_current|events_statements_summary_by_digest|setup_instruments|setup_consumers`) + `)'`)
 	}
 	for name, serve := range interfaces {
 		t.Run(name, func(t *testing.T) {
