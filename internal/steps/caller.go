@@ -249,6 +249,11 @@ func (c *Caller) turnAway(o *Outgoing) {
 	c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Busy, Service: o.Service}, Fatal: true, Unsent: o.sent == 0})
 }
 
+// reachesAMajority is false while too few acceptors serve for one of them to be sure to have a whole disk.
+func (c *Caller) reachesAMajority() bool {
+	return len(c.relays) > 0 && len(c.relays) > c.SizeOf(c.relays[0].Group())/2
+}
+
 // onBounce takes one acceptor's word that it cannot pass a request on. Another may see better, and
 // one that has just started, or has a new disk, may not have heard of the service yet.
 func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
@@ -263,6 +268,8 @@ func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
 	case o.bounced < len(c.relays) && o.bounced == o.sent:
 		c.send(now, o)
 	case !fromMost, now-o.began < serviceWait && !lost:
+	case why.Cause == protocol.Invalid && !c.reachesAMajority():
+		c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Unreachable, Service: why.Service}, Fatal: true})
 	case why.Cause == protocol.Invalid:
 		delete(c.perService, o.Service) // or mistyped names would be kept for ever
 		c.finish(o, Reply{Failure: why, Fatal: true})

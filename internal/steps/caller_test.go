@@ -121,3 +121,27 @@ func TestAServiceIsNotInvalidIfAnyAcceptorKnowsOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAServiceIsInvalidOnlyOnAMajoritysWord(t *testing.T) {
+	for serving, want := range map[int]protocol.Cause{1: protocol.Unreachable, 2: protocol.Invalid} {
+		net := new(relays)
+		c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+		c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}}[:serving])
+		var failure *protocol.Why
+		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { failure = r.Failure }}
+		o.Encode(1)
+		now := time.Millisecond
+		for c.Call(now, o); failure == nil; c.Tick(now) {
+			now += time.Millisecond
+			bounces := net.bounces
+			net.bounces = nil
+			for _, m := range bounces {
+				m.Why.Cause = protocol.Invalid
+				c.Receive(now, 0, m)
+			}
+		}
+		if failure.Cause != want {
+			t.Errorf("with %d of 3 serving, the step failed as %v", serving, failure.Cause)
+		}
+	}
+}
