@@ -152,6 +152,26 @@ func TestAWordCoversTheLastEpochOfAnAcceptorThatIsAway(t *testing.T) {
 	}
 }
 
+// The same, but its peers still hear that acceptor, which is only the last to answer the store.
+func TestAWordCoversTheLastEpochOfAnAcceptorThatAnswersLast(t *testing.T) {
+	withOpenBug(t, "shard-5201", "it answers with the others", func(t *testing.T, isControl bool) {
+		c := newContest(1, 1)
+		first := c.serveVolume(volume{}, 0)
+		c.heal()
+		c.run(time.Second)
+		before, prompt := c.newPart(1), c.acceptors[1:]
+		if c.remove(first); isControl {
+			prompt = c.acceptors
+		}
+		c.acceptors[0].logged(commitIn(0, before))
+		n := c.serveVolume(first.volume, 1)
+		c.runAmong(50*time.Millisecond, prompt)
+		if c.pass(time.Second); !n.hasEveryKey() || c.stopsFor(n, before) {
+			t.Error("the store needs a second word for one loss")
+		}
+	})
+}
+
 func TestAWordCoversTheLossesOfAGroupThatWasAway(t *testing.T) {
 	t.Parallel()
 	c, data := afterADeath(2)
