@@ -43,6 +43,46 @@ func TestNoFloorPassesAnotherServicesLossUntilThatIsNoted(t *testing.T) {
 	}
 }
 
+// The vessel is only late with its mark, as every service is when an acceptor has restarted.
+func TestALateNeighboursCommitsAreNotLookedFor(t *testing.T) {
+	t.Parallel()
+	var due time.Duration // when a floor passes the epoch, if it has no commit
+	for _, commits := range []bool{false, true} {
+		c, data := afterADeath(1)
+		c.run(time.Second)
+		part := c.newPart(1)
+		if commits {
+			data[seriesOf(part)] = 1
+			for _, a := range c.acceptors {
+				a.logged(commitIn(0, part))
+			}
+		}
+		yard := c.serveVolume(data, 0)
+		yard.who.Services = []string{"yard"}
+		c.restart(yard)
+		passed := func() bool { return yard.marker.floors.Of(part.ID.Epoch.Series) > part.ID.Epoch.Number }
+		if !commits {
+			for ; !passed() && due < time.Minute; due += time.Second {
+				c.runReaching(time.Second, c.acceptors)
+			}
+			continue
+		}
+
+		listed := false
+		c.loses = func(m protocol.Message) bool {
+			list, _ := m.(protocol.Commits)
+			listed = listed || slices.Contains(list.Parts, part)
+			return false
+		}
+		if c.runReaching(due+5*time.Second, c.acceptors); listed || passed() {
+			t.Fatalf("5 s after a floor was due, whether the part is listed is %t, and whether the floor has passed it is %t", listed, passed())
+		}
+		if c.runReaching(15*time.Second, c.acceptors); !listed || !passed() {
+			t.Errorf("20 s after, whether the part is listed is %t, and whether the floor has passed it is %t", listed, passed())
+		}
+	}
+}
+
 // It would stop for the lack of one, though its store may only be a copy that has the same number.
 func TestAnEarlierReleaseIsListedNoNeighboursPart(t *testing.T) {
 	t.Parallel()

@@ -12,4 +12,4 @@ We rejected holding the floor until the neighbour returns, since one that stays 
 
 **Tests.** `TestAnotherServicesFloorHidesNoLoss` on the embedded store, `TestNoFloorPassesAnotherServicesLossUntilThatIsNoted`, the model `TestNoServicesFloorHidesItsNeighboursLoss`, a conformance case for the calls that the fix makes of every store, and the planted bug `floor-hides-a-neighbours-loss`.
 
-**Cost.** Nothing while both run. After one has died, the other confirms its last commits.
+**Cost.** A floor waits for the marks of every service in the store. After one has died, the others' floors wait 10 s more, and then each confirms all that is uncovered. At first there was no such wait, and an acceptor's restart swamped a store of many services: see [check-5001](check-5001-the-labs-stores-had-one-identity.md).

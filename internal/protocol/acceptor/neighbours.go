@@ -4,6 +4,7 @@ package acceptor
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
@@ -14,11 +15,18 @@ import (
 // Their own marks cover their commits long before a floor is due. If not, as when one is down, the session is asked to look for
 // those commits, and gets the floor once it has. It notes in the store any that is lost, for the neighbour to find.
 
+// neighbourGrace is how long a floor waits for a neighbour's own mark. After a restart all are late at once, and for each
+// session to look for all the others' commits would swamp the store.
+const neighbourGrace = 10 * time.Second
+
 // neighbourCheck is a session's side of that, in positions of our log.
 type neighbourCheck struct {
-	wanted  bool   // a floor waits, so the session's lists have its neighbours' commits
+	wanted  bool   // a floor has waited too long, so the session's lists have its neighbours' commits
 	listed  uint64 // the first such list
 	checked uint64 // the last that the session's mark has followed
+
+	heldUpTo  uint64 // a floor has waited for the commits up to here
+	heldSince protocol.Time
 }
 
 // moveName follows a change of a binding. A service that is disputed has no neighbours: it needs an operator's word in any case.
@@ -45,7 +53,7 @@ func (bd *binder) neighbours(s *session) []string {
 	return slices.DeleteFunc(slices.Clone(names), s.has)
 }
 
-// holdBackForNeighbours lowers the floors that a session is about to be sent, and reports whether it has.
+// holdBackForNeighbours lowers the floors that a session is about to be sent, and reports whether it must look for itself.
 func (bd *binder) holdBackForNeighbours(s *session, floors retention.Floors) bool {
 	n := &s.neighbours
 	if s.post.Covers >= n.listed {
@@ -54,16 +62,26 @@ func (bd *binder) holdBackForNeighbours(s *session, floors retention.Floors) boo
 		*n = neighbourCheck{}
 	}
 	n.wanted = false
+	first := bd.log.written
 	passed := func(e protocol.Epoch) bool { return floors.Of(e.Series) > e.Number }
 	for _, name := range bd.neighbours(s) {
 		if commits := bd.commitsOf(name); slices.ContainsFunc(commits.OldestEpochs(), passed) {
-			for _, e := range commits.Uncovered(n.checked, s.post.Doubted).OldestEpochs() {
+			uncovered := commits.Uncovered(n.checked, s.post.Doubted)
+			if oldest, any := uncovered.Oldest(); any {
+				first = min(first, oldest)
+			}
+			for _, e := range uncovered.OldestEpochs() {
 				n.wanted = n.wanted || passed(e)
 				floors.Withhold(e)
 			}
 		}
 	}
 	if !n.wanted {
+		n.heldUpTo = 0
+	} else if n.heldUpTo == 0 || first > n.heldUpTo { // those that it waited for have been covered
+		n.heldUpTo, n.heldSince = bd.log.written, bd.now
+	}
+	if n.wanted = n.wanted && bd.now-n.heldSince >= neighbourGrace; !n.wanted {
 		n.listed = n.checked
 	}
 	return n.wanted
