@@ -147,6 +147,9 @@ var identityBugs = []bug{
 	{"floor-hides-a-neighbours-loss", "A floor passes a commit of another service in the store, which nobody has looked for.", []edit{
 		{protocol, "n.wanted || passed(e)\n\t\t\t\tfloors.Withhold(e)", "n.wanted || passed(e)"},
 	}},
+	{"no-grace-for-a-neighbour", "A session looks for its neighbours' commits as soon as their marks are late.", []edit{
+		{protocol, " && bd.now-n.heldSince >= neighbourGrace", ""},
+	}},
 	{"one-acceptor-gives-floors", "A floor is raised though one acceptor holds it back.", []edit{
 		{protocol, "given[len(given)-quorum.WideSize(len(given))]", "given[len(given)+1-quorum.WideSize(len(given))]"},
 	}},
