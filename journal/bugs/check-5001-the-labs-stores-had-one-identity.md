@@ -8,7 +8,7 @@ We first took it for a fault of the lab, and gave each store an identity of its 
 
 **Cause.** When an acceptor comes back, every service's mark is late at once. Each session was given all its neighbours' uncovered commits to look for, though they were about to cover them.
 
-**Fix.** The floor is withheld as before. But a session is given its neighbours' commits only once the same ones have held it back for 10 s. The same kill then failed no booking, and nor did one of 15 s. That longer kill did collapse once, on cores shared with the test suites. It began 3 s after the restart, too soon for such a list, and we did not trace it. We did not exempt a neighbour that has no session, since just after a restart none has one.
+**Fix.** The floor is withheld as before. But a session is given its neighbours' commits only once the same ones have held it back for 10 s. The same kill then failed no booking, and nor did one of 15 s. That longer kill did collapse once, on cores shared with the test suites. It began 3 s after the restart, too soon for such a list, and we did not trace it. On two cores, this version and `9d016a19` both dip at that moment and recover, failing 5% and 9%. We did not exempt a neighbour that has no session, since just after a restart none has one.
 
 **Tests.** `TestALateNeighboursCommitsAreNotLookedFor`, and the planted bug `no-grace-for-a-neighbour`.
 
