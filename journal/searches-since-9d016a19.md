@@ -42,6 +42,8 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 | the fixes of orphans, guards and relays | sql-5101 to 5105 | 1 | 3 | 1 | 1 |
 | the fixes of restored shards and of Prisma | shard-5101 to 5103, and lang-5101 | 3 | 0 | 1 | 2 |
 | an earlier lead, and a reading of the changes | sql-5901 and 5902 | 1 | 1 | 0 | 1 |
+| the lab's fault scenarios, and a reading of their fix | check-5001 | 0 | 1 | 0 | 1 |
+| the last fixes of shards, and the promises at `24b31715` | shard-5201 and record-5201 | 0 | 0 | 2 | 0 |
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
@@ -76,6 +78,27 @@ It did not reach moves and restores in MariaDB and MySQL, real brokers, changes 
 Earlier, on crowded cores, two of the audit's joined scenarios and `mysql-failover` failed, and nobody traced them.
 
 A third check, at `b66163f6`, `befb5cb8` and `39da1da9`, had 66,888 calls and no wrong outcome. It found record-4301, and checked the five seconds only in part.
+
+The last, at `24b31715`, had about 190,000 calls on all five stores, with joined calls, the libraries, the outbox, moves, restores and upgrades from `9d016a19`. No data was lost, no outcome was split and no lock was late. It found record-5201, whose fix came after it.
+It did not check security, load, installation, most commands, power cuts, jumping clocks, real brokers or upgrades from older releases.
+One coordinator aborted hung handlers after one second for 11 s after a pause, and that was not traced. In a stall of 1.1 s, calls were refused after as little as 7 ms, since their second counts from the stall's start.
+
+## The final runs are incomplete
+
+**Seeds.** 27,000 of the planned 50,000 ran, at `96c2511a` and `24b31715`, from offset 64,000,000 in eight of the 21 ranges. 27 failed, and none for a wrong outcome.
+
+| seeds | cause |
+| --- | --- |
+| 19 of the 4,000 from 3064000000 | core-4402 and core-4404, which are the price of guard-3103's guard. `9d016a19` passes them. |
+| 64006330 | open-28, after a forged claim as in core-124. `9d016a19` fails it too. |
+| 4064000968 | It fits core-20. `9d016a19` fails it too. |
+| 6 of the 4,500 from 10064000000 | SEEDS |
+
+**The audit.** Only its sample in `scripts/test` ran after the last fixes. A full run at `3d1c3b2c` shared its cores, and was stopped after about 36 of 266 scenarios. `tcp-restarts` failed for open-21. Four of `libraries-*` broke rules about time while their Java application queued for a processor, and were not traced further.
+`tcp-and-udp` once left a session on TCP for 4 s (seed 1886167937), which is untraced.
+
+**The lab.** Ten of its 31 fault scenarios ran at full length, on five cores each and mostly at a tenth of their rate. `machine-dies`, `two-disks`, `blackout`, `blackout-old-five` and `old-disk-then-long-outage` passed.
+`old-disk` showed check-5001. With an identity for each store, it passed at full size on all cores, and so did `two-disks-of-five` and `blackout-old`, which had broken P4. `coordinator-dies` and `rolling-restart` also failed on five cores. RERUN
 
 ## Checks that changed
 
