@@ -899,7 +899,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [shard-5103](shard-5103-a-move-to-fewer-shards.md) | A move that was made again to fewer shards got the same generation, and a repair hid a loss | fixed |
 | [sql-5103](sql-5103-a-replica-starts-behind-maintenance.md) | A replica that starts while maintenance waits for its held part never finishes that part | open |
 | [sql-5104](sql-5104-a-plain-pools-relay-counts-only-leases.md) | A relay of a pool from `sql.Open` takes another service's events, although the fence shows two services | open |
-| [check-5001](check-5001-the-labs-stores-had-one-identity.md) | The lab's stores all had one identity, and `old-disk` collapsed | fixed |
+| [check-5001](check-5001-the-labs-stores-had-one-identity.md) | An acceptor's restart swamped services whose stores have one identity | fixed |
 | [lang-5101](lang-5101-prismas-arguments-were-read-late.md) | Prisma's arguments were read a turn late | fixed |
 | [record-5201](record-5201-a-step-took-a-lone-new-disks-word.md) | `Run` called a service invalid while only a new disk served | fixed |
 | [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | open |
