@@ -16,4 +16,13 @@ In the other seed, too, a new series names a disk that its member had lost befor
 Seed 13000000246 at `11818bf8` shows that a plain restart is enough to spoil that order. After its replay, acceptor 3 had acceptor 2's present disk first in its series, and the disk before that 21st, so it took the earlier one for the later. A peer reported that disk, just after acceptor 1 had gone back in time.
 The next series named it. Acceptor 4 was then emptied and acceptor 1 went back again, so three of six counted as lost, and 32 epochs were given up. The seed passes now only because its schedule has moved.
 
+**How often.** At `96c2511a`, 6 of the 4,500 seeds from 10064000000 fail so: 10064000175, 10064001330, 10064002848, 10064002869, 10064002941 and 10064003205.
+So do 5 of the 2,000 from 11064000000: 11064000176, 11064000335, 11064000781, 11064000895 and 11064001838. In each, every series that was given up names a disk that its member had lost before the series opened.
+We did not trace why each opener chose that disk, so some may be what is left of [open-18](open-18-a-series-names-a-dead-disk.md).
+
+**It seems to come from `ad32c00e`,** the fix of open-18. With the call of `ofLatestDisks` taken out of `24b31715`, none of those 2,000 seeds failed. That is one sample. The older rule has open-18's fault, and there was no time to check a return to it.
+
+**What it costs.** We ran the eleven seeds on, with this one check turned off. None lost a confirmed outcome or gave a wrong answer. In 11064000781 and 11064000895 a store still held a part of such an epoch, and so its locks, a minute later, when the run ended.
+In 10064000175 and 10064002848 the run ended because the epoch was never dropped. The other seven passed.
+
 **Tried.** No fix, for lack of time to attack one. The seat could ignore a peer that knows its disk to be old, as B did, but that would leave a silently old one. A script of the four steps did not fail. We had not made it force the order in which C hears of the series.
