@@ -85,20 +85,21 @@ One coordinator aborted hung handlers after one second for 11 s after a pause, a
 
 ## The final runs are incomplete
 
-**Seeds.** 27,000 of the planned 50,000 ran, at `96c2511a` and `24b31715`, from offset 64,000,000 in eight of the 21 ranges. 27 failed, and none for a wrong outcome.
+**Seeds.** 33,000 of the planned 50,000 ran, at `96c2511a` and `24b31715`, from offset 64,000,000 in nine of the 21 ranges. 32 failed, and none for a wrong outcome.
 
 | seeds | cause |
 | --- | --- |
 | 19 of the 4,000 from 3064000000 | core-4402 and core-4404, which are the price of guard-3103's guard. `9d016a19` passes them. |
 | 64006330 | open-28, after a forged claim as in core-124. `9d016a19` fails it too. |
 | 4064000968 | It fits core-20. `9d016a19` fails it too. |
-| 6 of the 4,500 from 10064000000 | SEEDS |
+| 11 of the 6,500 from 10064000000 and 11064000000 | They fit core-4401, which open-18's fix probably caused. There was no time to check an undoing of that. |
 
 **The audit.** Only its sample in `scripts/test` ran after the last fixes. A full run at `3d1c3b2c` shared its cores, and was stopped after about 36 of 266 scenarios. `tcp-restarts` failed for open-21. Four of `libraries-*` broke rules about time while their Java application queued for a processor, and were not traced further.
 `tcp-and-udp` once left a session on TCP for 4 s (seed 1886167937), which is untraced.
 
 **The lab.** Ten of its 31 fault scenarios ran at full length, on five cores each and mostly at a tenth of their rate. `machine-dies`, `two-disks`, `blackout`, `blackout-old-five` and `old-disk-then-long-outage` passed.
-`old-disk` showed check-5001. With an identity for each store, it passed at full size on all cores, and so did `two-disks-of-five` and `blackout-old`, which had broken P4. `coordinator-dies` and `rolling-restart` also failed on five cores. RERUN
+`old-disk` showed check-5001. With an identity for each store, it passed at full size on all cores, and so did `two-disks-of-five` and `blackout-old`, which had broken P4. `coordinator-dies` and `rolling-restart` also failed on five cores. They have not been run at full size.
+After check-5001's fix, one run with an acceptor down for 15 s collapsed on shared cores, and did not on quieter ones. That is untraced.
 
 ## Checks that changed
 
