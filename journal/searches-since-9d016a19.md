@@ -44,6 +44,7 @@ The classes are model-labelled: A is lost data or a wrong answer, B a crash, han
 | an earlier lead, and a reading of the changes | sql-5901 and 5902 | 1 | 1 | 0 | 1 |
 | the lab's fault scenarios, and a reading of their fix | check-5001 | 0 | 1 | 0 | 1 |
 | the last fixes of shards, and the promises at `24b31715` | shard-5201 and record-5201 | 0 | 0 | 2 | 0 |
+| the fixes of check-5001 and record-5201 | core-5301 | 0 | 0 | 1 | 1 |
 
 Most of the other finds in fixes were cases that a fix had missed. Every search found something, so they have not run dry.
 
@@ -133,6 +134,7 @@ A reader of the changes since `befb5cb8` found these looser, and justified:
 
 - The audit counts open-21 from the restarts that an id's epoch has seen, since the product does.
 - Three tests of reservations keep autovacuum from shortening their table ([flake-3](bugs/flake-3-autovacuum-locked-a-tests-table.md)). Only one had failed.
+- `TestNoPartReadsTheCatalog` passes over a summary of statements, which open-10's guard reads on a timer.
 
 That reader also caught two weakenings of the guarantees, which were undone, and sql-5902.
 It found the arguments sound for core-2 in groups of three, guard-3103, core-3105, limit-7, lang-1009, open-10 and limit-6. It saw a fix left to try for these:

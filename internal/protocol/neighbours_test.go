@@ -83,6 +83,30 @@ func TestALateNeighboursCommitsAreNotLookedFor(t *testing.T) {
 	}
 }
 
+// The vessel stays down, and the yard restarts more often than the grace lasts.
+func TestAFloorPassesADeadNeighboursCommitThoughSessionsAreShort(t *testing.T) {
+	withOpenBug(t, "core-5301", "it keeps its sessions", func(t *testing.T, isControl bool) {
+		c, data := afterADeath(1)
+		c.run(time.Second)
+		part := c.newPart(1)
+		data[seriesOf(part)] = 1
+		for _, a := range c.acceptors {
+			a.logged(commitIn(0, part))
+		}
+		yard := c.serveVolume(data, 0)
+		yard.who.Services = []string{"yard"}
+		for round := range 15 {
+			if round == 0 || !isControl {
+				c.restart(yard)
+			}
+			if c.runReaching(6*time.Second, c.acceptors); yard.marker.floors.Of(part.ID.Epoch.Series) > part.ID.Epoch.Number {
+				return
+			}
+		}
+		t.Error("after 90 s, no floor has passed the commit")
+	})
+}
+
 // It would stop for the lack of one, though its store may only be a copy that has the same number.
 func TestAnEarlierReleaseIsListedNoNeighboursPart(t *testing.T) {
 	t.Parallel()

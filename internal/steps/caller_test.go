@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/client"
 )
@@ -144,4 +145,37 @@ func TestAServiceIsInvalidOnlyOnAMajoritysWord(t *testing.T) {
 			t.Errorf("with %d of 3 serving, the step failed as %v", serving, failure.Cause)
 		}
 	}
+}
+
+// A new disk serves alone and answers again and again. The others, which know the service, return just before the last of those answers.
+func TestOneAcceptorsRepeatedAnswersMakeNoMajority(t *testing.T) {
+	ask := func(t *testing.T, lastAnswer protocol.Cause) {
+		net := new(relays)
+		c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+		c.SetEpochs([]protocol.Epoch{{}})
+		var failure *protocol.Why
+		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { failure = r.Failure }}
+		o.Encode(1)
+		now, cause := time.Millisecond, lastAnswer
+		for c.Call(now, o); failure == nil; c.Tick(now) {
+			now += time.Millisecond
+			bounces := net.bounces
+			net.bounces = nil
+			for _, m := range bounces {
+				if m.Why.Cause = protocol.Invalid; now > serviceWait {
+					c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}, {Series: 2 << 48}})
+					m.Why.Cause, cause = cause, protocol.Unreachable
+				}
+				c.Receive(now, 0, m)
+			}
+		}
+		if failure.Cause != protocol.Unreachable {
+			t.Errorf("the step failed as %v", failure.Cause)
+		}
+	}
+	t.Run("control", func(t *testing.T) { ask(t, protocol.Unreachable) })
+	t.Run("the bug", func(t *testing.T) {
+		knownbug.Fails(t, "record-5201")
+		ask(t, protocol.Invalid)
+	})
 }

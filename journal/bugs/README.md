@@ -901,5 +901,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-5104](sql-5104-a-plain-pools-relay-counts-only-leases.md) | A relay of a pool from `sql.Open` takes another service's events, although the fence shows two services | open |
 | [check-5001](check-5001-the-labs-stores-had-one-identity.md) | An acceptor's restart swamped services whose stores have one identity | fixed |
 | [lang-5101](lang-5101-prismas-arguments-were-read-late.md) | Prisma's arguments were read a turn late | fixed |
-| [record-5201](record-5201-a-step-took-a-lone-new-disks-word.md) | `Run` called a service invalid while only a new disk served | fixed |
+| [record-5201](record-5201-a-step-took-a-lone-new-disks-word.md) | `Run` called a service invalid while only a new disk served | partly open |
 | [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | open |
+| [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | open |
