@@ -98,8 +98,9 @@ One coordinator aborted hung handlers after one second for 11 s after a pause, a
 **The audit.** Only its sample in `scripts/test` ran after the last fixes. A full run at `3d1c3b2c` shared its cores, and was stopped after about 36 of 266 scenarios. `tcp-restarts` failed for open-21. Four of `libraries-*` broke rules about time while their Java application queued for a processor, and were not traced further.
 `tcp-and-udp` once left a session on TCP for 4 s (seed 1886167937), which is untraced.
 
-**The lab.** Ten of its 31 fault scenarios ran at full length, on five cores each and mostly at a tenth of their rate. `machine-dies`, `two-disks`, `blackout`, `blackout-old-five` and `old-disk-then-long-outage` passed.
-`old-disk` showed check-5001. With an identity for each store, it passed at full size on all cores, and so did `two-disks-of-five` and `blackout-old`, which had broken P4. `coordinator-dies` and `rolling-restart` also failed on five cores. They have not been run at full size.
+**The lab.** Sixteen of its 31 fault scenarios ran at full length. Ten did so first on five cores each, and mostly at a tenth of their rate. `machine-dies`, `two-disks`, `blackout`, `blackout-old-five` and `old-disk-then-long-outage` passed.
+`old-disk` showed check-5001. With an identity for each store, it passed at full size on all cores, and so did `two-disks-of-five` and `blackout-old`, which had broken P4. `coordinator-dies` and `rolling-restart` also failed on five cores.
+At `e1c62481` those two kept every promise at full size, as did `pauses`, `hiccups`, `tcp`, `slow-participant`, `zone-dies` and `zone-cut-off`. `zone-dies` failed 51% of its bookings, as it does at `9d016a19`.
 After check-5001's fix, one run with an acceptor down for 15 s collapsed on shared cores, and did not on quieter ones. That is untraced.
 
 ## Checks that changed
