@@ -30,7 +30,7 @@ func TestAModuleBringsOnlyItsOwnDependencies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	script, err := fs.ReadFile(root, "scripts/test")
+	script, err := fs.ReadFile(root, "scripts/job")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,7 +17,7 @@ concurrency:
 jobs:
   test:
     runs-on: ubuntu-24.04
-    timeout-minutes: 120
+    timeout-minutes: 240
     steps:
       - uses: actions/checkout@v5
         with:
@@ -28,15 +28,6 @@ jobs:
           check-latest: true
           cache-dependency-path: "**/go.sum"
       - run: scripts/test
-
-  mutants:
-    runs-on: ubuntu-24.04
-    timeout-minutes: 120
-    steps:
-      - uses: actions/checkout@v5
-      - uses: actions/setup-go@v6
-        with: *go
-      - run: go run ./verify/mutants
 
   release:
     runs-on: ubuntu-24.04

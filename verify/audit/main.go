@@ -202,9 +202,9 @@ func auditAll() error {
 	switch err := runs.Wait(); {
 	case err != nil:
 		return err
-	case total == 0 && leftOut > 0:
+	case total == 0 && leftOut > 0 && !*onlySample: // scripts/test runs one at a time, and reports those left out
 		return errors.Join(errors.New("no scenario could be run"), os.RemoveAll(root))
-	case total == 0:
+	case total+leftOut == 0:
 		return fmt.Errorf("no scenario matches %q", *pattern)
 	case failed.Load() > 0:
 		return fmt.Errorf("%d of %d scenarios failed; their records, logs and disks are in %s", failed.Load(), total, root)

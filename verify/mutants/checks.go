@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,14 +15,17 @@ import (
 	"strings"
 )
 
-// A check is one kind of evidence. It returns what it found wrong, or "" if nothing. An error
+// A check is one kind of evidence. It returns what it found wrong, if anything. An error
 // means that it could not tell, so that code which does not build never counts as caught.
 type check struct {
 	name string
 	runs []string // the packages in which it can meet a bug
 	real bool     // it uses real time, so it is slow, and what it finds may vary
-	run  func(context.Context, tree) (finding string, err error)
+	run  func(context.Context, tree) (finding, error)
 }
+
+// A finding has a cell of the table, which is empty if all was well, and the test or seed that failed.
+type finding struct{ text, by string }
 
 // stories are the tests that need more than a transcript can say, such as a lie or a second group.
 const stories = "TestSilence.*|TestOldDisksThatVouchFor.*|TestABareMajorityCommitsInBallotZero.*|TestAGroupCatchesUpInFiveSecondsAfterACrashLoop|TestAnEvenGroup.*|TestAnOperatorCanRelease.*|TestACommitThatOnlyOneReplica.*|TestAnAbortThat(IsBeing|AStoreHasFailed|ASlowReplica).*|TestAnAbortThatAnEarlierBuild.*|TestAServiceThatCannotReport.*|TestALatePrepareDoesNotEndTheLook|TestAVetoDoesNotOutweigh.*|TestAServiceThat(Lost|Votes|Invents|SaidNo).*|TestARestoredStoreDoesNot.*|TestTwoLostDisks.*|TestADispute.*|TestDisputesThatEnd.*|TestAnAbortThatWasToldAfter.*|TestARestartedMemberDoesNotVouch.*|TestALookup(DoesNot|Hears).*|TestAnEarlyLookup.*|TestAServiceForgetsAPart.*|TestAServiceThat(Disputes|Missed|IsNamedLate|Posts).*|TestAServiceCannot(Dispute|HaveAnothers).*|TestAnAcceptorThatHas(Met|YetToHear).*|TestASuccessor(Asks|Keeps).*|TestAFloodOfLookupsDoesNotOpen.*|TestARetir(edGroup|ingGroup)(DoesNot|Leaves).*|TestAnOrderIsNot.*|TestATransactionIsNotBegun.*|TestAReplacedMachine(That|And|DoesNot|CannotSplit).*|TestAGroupThat(Began|LostEvery).*|TestRetiringAGroupThatLost.*|TestOneAcceptor.*|TestOnlyAnAnswer.*|TestAnAppliedPartOutweighs.*|TestASnapshot.*|TestAResumed.*|TestASecondValue.*|TestTheParticipantsStandIn.*|TestA(Closing|Ballot)Counts.*|TestAServiceCannotAnswerFor.*|TestEveryReplicaIsAsked.*|TestALearner.*|TestAPressed.*|TestARegister(That|Takes).*|TestAnInventedEpoch.*|TestTwoPartsInABusyStore.*|TestAnOutbidCommit.*|TestAPartIsReadAgain.*"
@@ -55,7 +59,8 @@ var checks = []check{
 // A tree is the module with at most one bug in it.
 type tree struct {
 	root, scratch, overlay string
-	workers                int // of the simulator
+	workers                int    // of the simulator
+	only                   string // if it is not empty, the one test or seed of a check to try
 }
 
 // goCommand spares the compiler and the tests much of their work: nobody debugs these programs,
@@ -68,22 +73,27 @@ func (t tree) goCommand(ctx context.Context, verb string, args ...string) *exec.
 
 var failedCase = regexp.MustCompile(`(?m)^\s+--- FAIL: \w+/(\S+)`)
 
+var failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+
 // goTest runs the tests in and below a directory whose names match. Building them is half of the
 // work, so it takes one package at a time and stops at the first failure, unless -all wants the count.
-func goTest(dir, test string) func(context.Context, tree) (string, error) {
-	return func(ctx context.Context, t tree) (string, error) {
+func goTest(dir, tests string) func(context.Context, tree) (finding, error) {
+	return func(ctx context.Context, t tree) (finding, error) {
+		test := cmp.Or(t.only, tests)
 		packages, err := packagesWith(filepath.Join(t.root, dir), test)
-		if err != nil {
-			return "", err
+		if t.only != "" && (err != nil || !regexp.MustCompile("^("+tests+")$").MatchString(test)) {
+			return finding{}, nil // the record is stale, and the control has not run that test
+		} else if err != nil {
+			return finding{}, err
 		} else if exhaustive() {
 			return t.test(ctx, test, packages...)
 		}
 		for _, pkg := range packages {
-			if finding, err := t.test(ctx, test, "-failfast", pkg); finding != "" || err != nil {
-				return finding, err
+			if found, err := t.test(ctx, test, "-failfast", pkg); found.text != "" || err != nil {
+				return found, err
 			}
 		}
-		return "", nil
+		return finding{}, nil
 	}
 }
 
@@ -107,19 +117,23 @@ func packagesWith(dir, test string) (packages []string, err error) {
 	return slices.Compact(packages), err
 }
 
-func (t tree) test(ctx context.Context, test string, args ...string) (string, error) {
+func (t tree) test(ctx context.Context, test string, args ...string) (finding, error) {
 	out, err := t.goCommand(ctx, "test", append([]string{"-vet=off", "-count=1", "-v", "-run", "^(" + test + ")$"}, args...)...).CombinedOutput()
+	by := ""
+	if m := failedTest.FindSubmatch(out); m != nil {
+		by = string(m[1])
+	}
 	switch failed := failedCase.FindAllSubmatch(out, -1); {
-	case err == nil && strings.Contains(string(out), "--- PASS"):
-		return "", nil
+	case err == nil && strings.Contains(string(out), "--- PASS"), err == nil && t.only != "":
+		return finding{}, nil
 	case len(failed) == 0 && strings.Contains(string(out), "--- FAIL"):
-		return "fails", nil
+		return finding{"fails", by}, nil
 	case len(failed) == 0:
-		return "", fmt.Errorf("%s neither passed nor failed: %v\n%s", test, err, out)
+		return finding{}, fmt.Errorf("%s neither passed nor failed: %v\n%s", test, err, out)
 	case len(failed) == 1:
-		return "`" + string(failed[0][1]) + "`", nil
+		return finding{"`" + string(failed[0][1]) + "`", by}, nil
 	default:
-		return fmt.Sprint(len(failed), " cases"), nil
+		return finding{fmt.Sprint(len(failed), " cases"), by}, nil
 	}
 }
 
@@ -136,61 +150,71 @@ func (t tree) lab(ctx context.Context, args ...string) (*exec.Cmd, error) {
 	return cmd, nil
 }
 
-var failedSeed = regexp.MustCompile(`^(seed \d+): (.+?) at \d`)
+var failedSeed = regexp.MustCompile(`^seed (\d+): (.+?) at \d`)
 
 // simulate takes a bug's seeds one by one, so that it always stops at the same.
-func simulate(seeds *string) func(context.Context, tree) (string, error) {
-	return func(ctx context.Context, t tree) (string, error) { return t.simulate(ctx, *seeds) }
+func simulate(seeds *string) func(context.Context, tree) (finding, error) {
+	return func(ctx context.Context, t tree) (finding, error) {
+		if t.only == "" {
+			return t.simulate(ctx, *seeds)
+		}
+		var first, last, seed uint64
+		_, err := fmt.Sscanf(*seeds+" "+t.only, "%d..%d %d", &first, &last, &seed)
+		if err != nil || seed < first || seed > last {
+			return finding{}, nil // the control has not run that seed
+		}
+		return t.simulate(ctx, t.only+".."+t.only)
+	}
 }
 
-func (t tree) simulate(ctx context.Context, seeds string) (string, error) {
+func (t tree) simulate(ctx context.Context, seeds string) (finding, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	cmd, err := t.lab(ctx, "sim", "--seeds", seeds, "--workers", fmt.Sprint(t.workers))
 	if err != nil {
-		return "", err
+		return finding{}, err
 	}
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
-		return "", err
+		return finding{}, err
 	}
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		if m := failedSeed.FindStringSubmatch(lines.Text()); m != nil {
 			_, _ = cmd.Process.Kill(), cmd.Wait()
-			return m[1] + ": " + m[2], nil
+			return finding{"seed " + m[1] + ": " + m[2], m[1]}, nil
 		}
 	}
-	return "", cmd.Wait()
+	return finding{}, cmd.Wait()
 }
 
-func runLab(ctx context.Context, t tree) (string, error) {
+func runLab(ctx context.Context, t tree) (finding, error) {
 	dir := filepath.Join(t.scratch, "run")
 	cmd, err := t.lab(ctx, "run", "verify/mutants/scenario.toml", "--out", dir)
 	if err != nil {
-		return "", err
+		return finding{}, err
 	}
 	if out, err := cmd.CombinedOutput(); err == nil {
-		return "", nil
+		return finding{}, nil
 	} else if strings.Contains(string(out), "ended by itself") {
-		return "a process dies", nil
+		return finding{text: "a process dies"}, nil
 	} else if cmd.ProcessState.ExitCode() != 1 {
-		return "", fmt.Errorf("%w\n%s", err, out)
+		return finding{}, fmt.Errorf("%w\n%s", err, out)
 	}
 	data, err := os.ReadFile(filepath.Join(dir, "report.json"))
 	if err != nil {
-		return "", err
+		return finding{}, err
 	}
 	var report struct{ Violations []struct{ Promise string } }
 	if err := json.Unmarshal(data, &report); err != nil {
-		return "", err
+		return finding{}, err
 	}
 	var broken []string
 	for _, v := range report.Violations {
 		broken = append(broken, v.Promise)
 	}
 	slices.Sort(broken)
-	return strings.Join(slices.Compact(broken), ", "), nil
+	return finding{text: strings.Join(slices.Compact(broken), ", ")}, nil
 }

@@ -2,13 +2,16 @@
 // could meet it until one does, and prints a table of what each found. It fails if a bug goes
 // uncaught, if one no longer applies, or if a check finds fault with the code as it is.
 //
-//	go run ./verify/mutants [-all] [-real] [-only REGEXP] [-seeds 1..200]
+//	go run ./verify/mutants [-all] [-real] [-only REGEXP] [-seeds 1..200] [-record]
+//
+// The test or seed that catches each bug is on record, and is tried first.
 //
 // A bug is a text substitution that the go command's -overlay flag applies while it compiles, so
 // the product holds no trace of any.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -35,6 +38,8 @@ var (
 	stepsSeeds   = flag.String("steps-seeds", "1000000000..1000000059", "and those with steps")
 	restoreSeeds = flag.String("restore-seeds", "2000000000..2000000039", "and those that restore a store")
 	parallel     = flag.Int("parallel", runtime.GOMAXPROCS(0), "bugs to work on at once")
+	record       = flag.Bool("record", false, "save what caught each bug in "+catchesFile)
+	clock        = flag.String("clock", "", "do half of the work: `virtual` is what a starved process can do, and real is the rest")
 )
 
 const module = "github.com/keelwright/keelwright"
@@ -71,10 +76,18 @@ func run(ctx context.Context) error {
 	if len(bugs) == 0 {
 		return fmt.Errorf("no bug's name matches %q", *only)
 	}
+	catches, err := readCatches(root)
+	if err != nil {
+		return err
+	}
+	if *clock != "" {
+		bugs = slices.DeleteFunc(bugs, func(b bug) bool { return clockOf(catches[b.name].check) != *clock })
+	}
 	bugs = slices.Insert(bugs, 0, control)
 	checks := slices.DeleteFunc(slices.Clone(checks), func(c check) bool { return c.real && !*withReal })
 
 	rows, errs := make([][]string, len(bugs)), make([]error, len(bugs))
+	found := make([]catch, len(bugs))
 	var g errgroup.Group
 	g.SetLimit(*parallel)
 	for n := range bugs {
@@ -83,7 +96,8 @@ func run(ctx context.Context) error {
 		b := bugs[i]
 		g.Go(func() error {
 			began := time.Now()
-			if rows[i], errs[i] = try(ctx, root, b, checks); errs[i] == nil {
+			rows[i], found[i], errs[i] = try(ctx, root, b, checks, catches[b.name])
+			if errs[i] == nil {
 				errs[i] = judge(b, rows[i])
 			}
 			fmt.Fprintf(os.Stderr, "%s: %q in %v\n", b.name, rows[i], time.Since(began).Round(time.Second))
@@ -92,34 +106,62 @@ func run(ctx context.Context) error {
 	}
 	_ = g.Wait()
 	printTable(bugs, checks, rows)
+	if *record {
+		for i, b := range bugs {
+			catches[b.name] = found[i]
+		}
+		errs = append(errs, writeCatches(root, catches))
+	}
 	return errors.Join(errs...)
 }
 
-// try plants a bug and returns its row of the table.
-func try(ctx context.Context, root string, b bug, checks []check) (row []string, err error) {
+// try plants a bug, and returns its row of the table and what caught it first.
+func try(ctx context.Context, root string, b bug, checks []check, known catch) (row []string, first catch, err error) {
 	t := tree{root: root, workers: 1}
 	if b.name == control.name { // it runs every seed, so their order does not matter
 		t.workers = max(1, *parallel/4)
 	}
 	if t.scratch, err = os.MkdirTemp("", "planted-"); err != nil {
-		return nil, err
+		return nil, first, err
 	}
 	defer os.RemoveAll(t.scratch)
 	if t.overlay, err = b.plant(root, t.scratch); err != nil {
-		return nil, err
+		return nil, first, err
 	}
-	for _, c := range checks {
-		cell := notRun
-		if wanted := exhaustive() || !caught(row); b.name == control.name || wanted && slices.ContainsFunc(b.edits, func(e edit) bool { return slices.Contains(c.runs, e.pkg) }) {
-			if cell, err = c.run(ctx, t); err != nil {
-				return row, fmt.Errorf("%s, %s: %w", b.name, c.name, err)
-			} else if cell == "" {
-				cell = missed
-			}
+	row = make([]string, len(checks))
+	attempt := func(i int, only string) error {
+		t.only = only
+		found, err := checks[i].run(ctx, t)
+		if err != nil {
+			return fmt.Errorf("%s, %s: %w", b.name, checks[i].name, err)
 		}
-		row = append(row, cell)
+		row[i] = cmp.Or(found.text, missed)
+		if found.text != "" && first.check == "" {
+			first = catch{checks[i].name, found.by}
+		}
+		return nil
 	}
-	return row, nil
+	recorded := slices.IndexFunc(checks, func(c check) bool { return c.name == known.check })
+	if recorded >= 0 && !exhaustive() {
+		err = attempt(recorded, known.by)
+	}
+	for i, c := range checks {
+		if err == nil && b.calls(c, caught(row)) {
+			err = attempt(i, "")
+		}
+	}
+	return row, first, err
+}
+
+// calls reports whether a bug calls for a check.
+func (b bug) calls(c check, caught bool) bool {
+	switch {
+	case b.name == control.name:
+		return *clock == "" || clockOf(c.name) == *clock
+	case caught && !exhaustive(), *clock == virtual && clockOf(c.name) != virtual:
+		return false
+	}
+	return slices.ContainsFunc(b.edits, func(e edit) bool { return slices.Contains(c.runs, e.pkg) })
 }
 
 func caught(row []string) bool {
