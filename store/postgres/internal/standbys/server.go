@@ -33,6 +33,7 @@ type sight struct {
 	err      error // why it does not count
 	cluster  string
 	started  string // tells it from another, since it may be listed under two addresses
+	timeline int    // of what it is receiving, or 0
 	position uint64
 }
 
@@ -72,12 +73,12 @@ func (b *server) await(ctx context.Context, g goal) sight {
 	for began := time.Now(); ; {
 		switch found := b.look(ctx); {
 		case ctx.Err() != nil:
-			return sight{err: fmt.Errorf("%s is behind, or does not answer", b.address)}
+			return sight{err: fmt.Errorf("%s is behind, follows another primary, or does not answer", b.address)}
 		case found.err != nil:
 			return sight{err: fmt.Errorf("%s: %w", b.address, found.err)}
 		case found.cluster != g.cluster:
 			return sight{err: fmt.Errorf("%s is a standby of another server", b.address)}
-		case found.position >= g.position:
+		case found.timeline == g.timeline && found.position >= g.position: // positions compare only within a timeline
 			return found
 		}
 		_ = sqlstore.Sleep(ctx, min(max(time.Since(began)/8, leastPause), longestPause)) // the next turn says why it ended
@@ -126,7 +127,8 @@ func (b *server) read() (err error) {
 		}
 	}
 	row, err := values(ctx, b.conn, `SELECT pg_is_in_recovery(), current_setting('fsync'), system_identifier,
-		greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0', extract(epoch FROM pg_postmaster_start_time()) FROM pg_control_system()`)
+		greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0', extract(epoch FROM pg_postmaster_start_time()),
+		coalesce((SELECT received_tli FROM pg_stat_wal_receiver), 0) FROM pg_control_system()`)
 	switch {
 	case err != nil:
 		b.disconnect()
@@ -137,7 +139,7 @@ func (b *server) read() (err error) {
 		return errors.New("it has fsync off, so a power cut could lose what it has received: run ALTER SYSTEM SET fsync = on and SELECT pg_reload_conf() there")
 	}
 	b.last.cluster, b.last.started = row[2], row[4]
-	b.last.position, err = strconv.ParseUint(row[3], 10, 64)
+	_, err = fmt.Sscan(row[3]+" "+row[5], &b.last.position, &b.last.timeline)
 	return err
 }
 

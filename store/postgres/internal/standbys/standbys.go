@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,6 +97,7 @@ var errTooFew = errors.New("too few are listed")
 type goal struct {
 	copies   int // 0 if nothing need be asked
 	cluster  string
+	timeline int
 	position uint64
 	servers  []*server
 }
@@ -109,11 +111,17 @@ func (s *Set) readGoal(ctx context.Context, conn *pgconn.PgConn) (g goal, _ erro
 	if g.servers, err = s.listed(ctx, conn); g.servers == nil {
 		return g, err
 	}
-	row, err := values(ctx, conn, `SELECT system_identifier, pg_current_wal_flush_lsn() - '0/0' FROM pg_control_system()`)
+	row, err := values(ctx, conn, `SELECT system_identifier, pg_current_wal_flush_lsn() - '0/0',
+		left(pg_walfile_name(pg_current_wal_flush_lsn() + 1), 8), pg_has_role('pg_read_all_stats', 'USAGE'),
+		quote_ident(current_user) FROM pg_control_system()`)
 	if err != nil {
 		return g, err
 	}
-	_, err = fmt.Sscan(copies[0]+" "+row[0]+" "+row[1], &g.copies, &g.cluster, &g.position)
+	if row[3] != "t" {
+		return g, fmt.Errorf("the store cannot see which primary a standby follows, and one that a failover has left behind "+
+			"would pass for a copy: run GRANT pg_read_all_stats TO %s", row[4])
+	}
+	_, err = fmt.Sscanf(copies[0]+" "+strings.Join(row[:3], " "), "%d %s %d %x", &g.copies, &g.cluster, &g.position, &g.timeline)
 	return g, err
 }
 
