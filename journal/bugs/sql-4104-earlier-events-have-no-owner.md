@@ -1,19 +1,19 @@
 # sql-4104. In a shared database, events that 9d016a19 left go to any service's broker
 
-**Open.** It is fixed wherever the relay sees a second service. It remains of [lang-4003](lang-4003-a-relay-took-another-services-events.md), and the attack on that fix found it.
+**Fixed.** It remains of [lang-4003](lang-4003-a-relay-took-another-services-events.md), and the attack on that fix found it.
 
 **How it showed.** Two services were upgraded with a backlog. 208 events went to the wrong broker, as they would have before. 18 were sent twice, since each service's relay now has a lease.
 
 **Cause.** Such an event does not say whose it is, and nor does one from a pool of `sql.Open`. The changelog has the upgrade step.
 
-**Fix.** A relay adopts an event whose owner it cannot tell only while it sees no second service (`outbox/neighbours.go`). It looks after it has read the batch, for another service's lease, which `Open` now makes, and for its parts in `keelwright_fence`, which every release leaves.
-Those parts are pruned, so the relay that sees one makes that service's lease. A relay whose own pool is from `sql.Open` can tell no event's owner, and holds them all once there are two leases.
-A relay logs what it holds, with a statement that gives it such events of one topic. To have the operator rewrite each event's id was rejected, since a broker drops repeats by that.
+**The first fix** had a relay adopt such an event only while the database showed no second service, by a lease or by a part in the fence. That left a hole: the other service may have neither.
+A database in which billing has left an event and one in which customs has left it have the same tables, and billing's relay must publish only the first.
 
-**What is left.** The other service may have no lease and no part that is not yet pruned. Take a database in which billing alone has left an event before its upgrade, and one in which customs has left it. Their tables are the same, and billing's relay must publish only the first.
-So it could only hold every such event, and make each service that is alone in its database wait for an operator after its upgrade, with all the later events of those keys. That was not done. Two services that both use `sql.Open` still look like two replicas of one, and a relay of 9d016a19 takes any event.
-A relay whose own pool is from `sql.Open` [does not look in the fence](sql-5104-a-plain-pools-relay-counts-only-leases.md).
+**Fix.** No relay adopts an event by itself (`outbox/unowned.go`). It logs a statement that assigns it all such events of one topic. The search for neighbours is gone. To have the operator rewrite each event's id was rejected, since a broker drops repeats by that.
 
-**Tests.** `TestAnEventOfNoKnownOwnerWaitsOnceTheDatabaseShowsASecondService` (`verify/e2e/outbox`). `TestNoRelayTakesAnEventThatAnotherServiceLeftBeforeItsUpgrade` shows what is left, and is marked as a known bug.
+**Earlier relays.** The plan was a check on `keelwright_relay` that nobody holds lease 0. The guide's MySQL user may not alter a table, so every such service would have needed a migration.
+`Open` makes a lease that belongs to nobody instead. A relay of 3970b333 then sees a second service, and holds whatever it cannot tell to be its own. A relay of 9d016a19 takes any row that has expired, and must be stopped, as all programs of that commit must.
 
-**Cost.** Services that share both a database and a broker need that statement too. A batch with such an event takes one more query, and at a store's pool a scan of the fence.
+**Test.** `TestAnEventOfNoKnownOwnerWaitsUntilItsTopicIsAssigned` (`verify/e2e/outbox`). It replaces two tests: one of the first fix, and the marked one of its hole.
+
+**Cost.** One statement for each topic that has such events after the upgrade. An ordinary batch costs what it did.

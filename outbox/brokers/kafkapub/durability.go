@@ -13,7 +13,8 @@ import (
 
 // A Durability says why an event that Kafka has acknowledged is safe, so that the relay may delete it. As it is
 // shipped, Kafka acknowledges an event that is only in one broker's memory. Both choices require
-// unclean.leader.election.enable=false, and are checked against each topic. See journal/durable-events.md.
+// unclean.leader.election.enable=false and cleanup.policy=delete, and are checked against each topic.
+// See journal/durable-events.md.
 type Durability int
 
 const (
@@ -30,6 +31,7 @@ const (
 	flushMessages   = "flush.messages"
 	minInSync       = "min.insync.replicas"
 	uncleanElection = "unclean.leader.election.enable"
+	cleanupPolicy   = "cleanup.policy"
 )
 
 // check refuses a topic for a setting that the broker does not report, as it does for a wrong one.
@@ -57,6 +59,8 @@ func (d Durability) check(ctx context.Context, client *kgo.Client, topic string)
 		remedy = "give it at least two replicas, and set " + minInSync + "=2"
 	case settings[uncleanElection] != "false":
 		remedy = "set " + uncleanElection + "=false"
+	case settings[cleanupPolicy] != "delete": // compaction keeps only a key's last event, and the key is only for order
+		remedy = "set " + cleanupPolicy + "=delete"
 	default:
 		return nil
 	}
@@ -86,7 +90,8 @@ func fewestReplicas(ctx context.Context, client *kgo.Client, topic string) (fewe
 func settingsOf(ctx context.Context, client *kgo.Client, topic string) (map[string]string, error) {
 	request := kmsg.NewPtrDescribeConfigsRequest()
 	request.Resources = []kmsg.DescribeConfigsRequestResource{{
-		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topic, ConfigNames: []string{flushMessages, minInSync, uncleanElection},
+		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topic,
+		ConfigNames: []string{flushMessages, minInSync, uncleanElection, cleanupPolicy},
 	}}
 	response, err := request.RequestWith(ctx, client)
 	if err != nil {

@@ -16,13 +16,20 @@ func checkInterest(ctx context.Context, stream jetstream.Stream, subject string)
 	if config.Retention != jetstream.InterestPolicy {
 		return nil
 	}
+	// The server asks who wants an event after it has transformed the subject, and the client cannot do that.
+	covers := func(filter string) bool { return matches(filter, subject) }
+	needed := "of " + subject
+	if config.SubjectTransform != nil {
+		covers = func(filter string) bool { return filter == ">" }
+		needed = "with no filter, since it transforms subjects"
+	}
 	wanted, consumers := false, stream.ListConsumers(ctx)
 	for consumer := range consumers.Info() {
 		filters := consumer.Config.FilterSubjects
 		if len(filters) == 0 {
 			filters = []string{cmp.Or(consumer.Config.FilterSubject, ">")}
 		}
-		wanted = wanted || slices.ContainsFunc(filters, func(filter string) bool { return matches(filter, subject) })
+		wanted = wanted || slices.ContainsFunc(filters, covers)
 	}
 	if wanted {
 		return nil
@@ -31,7 +38,7 @@ func checkInterest(ctx context.Context, stream jetstream.Stream, subject string)
 		return fmt.Errorf("asking for the consumers of the stream %s, which needs the right to $JS.API.CONSUMER.LIST.%[1]s: %w", config.Name, err)
 	}
 	return fmt.Errorf("nothing was sent, since the stream %s keeps only what a consumer wants: "+
-		"give it a durable consumer of %s, or another retention policy", config.Name, subject)
+		"give it a durable consumer %s, or another retention policy", config.Name, needed)
 }
 
 // matches reports whether a filter, which may have wildcards, covers a subject. The client exports no such function.

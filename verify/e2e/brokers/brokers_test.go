@@ -94,7 +94,7 @@ func book(t *testing.T, publish outbox.Publisher) (committed []string, sent int6
 	t.Cleanup(func() { check(server.CloseOrKeep(t.Failed())) })
 	db := must(server.Open(""))
 	defer db.Close()
-	box := must(outbox.Open(ctx, db))
+	box := must(outbox.OpenAs(ctx, db, "billing"))
 	store := must(postgres.Open(ctx, server.DSN(""), func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
 		if req.Service == "customs" {
 			if string(req.Payload) == "contraband" {

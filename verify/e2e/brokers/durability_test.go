@@ -37,9 +37,10 @@ type settings = map[string]string
 
 var flushed = settings{"flush.messages": "1"}
 
-// startKafka reports Apache Kafka's defaults for its topic, but for the given changes. kfake itself knows only one of the three.
+// startKafka reports Apache Kafka's defaults for its topic, but for the given changes. kfake itself knows only some of them.
 func startKafka(t *testing.T, brokers int, changes settings, opts ...kfake.Opt) *kfake.Cluster {
-	reported := settings{"flush.messages": "9223372036854775807", "min.insync.replicas": "1", "unclean.leader.election.enable": "false"}
+	reported := settings{"flush.messages": "9223372036854775807", "min.insync.replicas": "1", "unclean.leader.election.enable": "false",
+		"cleanup.policy": "delete"}
 	maps.Copy(reported, changes)
 	cluster := must(kfake.NewCluster(append(opts, kfake.NumBrokers(brokers), kfake.SeedTopics(3, topic))...))
 	t.Cleanup(cluster.Close)
@@ -126,6 +127,25 @@ func TestAStreamWithInterestRetentionGetsOnlyWhatAConsumerWants(t *testing.T) {
 	}
 }
 
+// The server asks who wants an event after it has transformed the subject.
+func TestAnAcknowledgedEventIsStoredInAStreamThatTransformsSubjects(t *testing.T) {
+	t.Parallel()
+	for filter, remedy := range map[string]string{"": "", "booked": "no filter", "eu.booked": "no filter"} {
+		t.Run("filter="+filter, func(t *testing.T) {
+			conn := must(nats.Connect(startNATS(t)))
+			defer conn.Close()
+			js := must(jetstream.New(conn))
+			stream := must(js.CreateStream(t.Context(), jetstream.StreamConfig{
+				Name: "bookings", Subjects: []string{"booked"}, Retention: jetstream.InterestPolicy,
+				SubjectTransform: &jetstream.SubjectTransformConfig{Source: "booked", Destination: "eu.booked"},
+			}))
+			must(stream.CreateConsumer(t.Context(), jetstream.ConsumerConfig{Durable: "mail", FilterSubject: filter}))
+			err := natspub.New(js, natspub.ServersSyncAlways)(t.Context(), outbox.Event{ID: "1", Topic: "booked"})
+			sentOrRefused(t, err, int64(must(stream.Info(t.Context())).State.Msgs), remedy)
+		})
+	}
+}
+
 // forgetfulStream answers as nats-server 2.10 answers the repeat of a message that it has seen and not stored.
 type forgetfulStream struct{ jetstream.JetStream }
 
@@ -186,6 +206,7 @@ func TestNoEventGoesToATopicThatCouldLoseIt(t *testing.T) {
 		"as shipped, replicated": {3, nil, kafkapub.Replicated, "min.insync.replicas=2"},
 		"one replica":            {1, settings{"min.insync.replicas": "2"}, kafkapub.Replicated, "two replicas"},
 		"unclean elections":      {3, settings{"flush.messages": "1", "unclean.leader.election.enable": "true"}, kafkapub.Flushed, "unclean"},
+		"compacted":              {1, settings{"flush.messages": "1", "cleanup.policy": "compact,delete"}, kafkapub.Flushed, "=delete"},
 		"not reported":           {3, settings{"flush.messages": ""}, kafkapub.Flushed, "flush.messages=1"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -34,7 +34,7 @@ func openOutbox(t *testing.T, kind localdb.Kind) (*localdb.Server, *sql.DB, *out
 	check(server.Create(schema))
 	db := must(server.Open(schema))
 	t.Cleanup(func() { db.Close() })
-	return server, db, must(outbox.Open(t.Context(), db))
+	return server, db, must(outbox.OpenAs(t.Context(), db, "billing"))
 }
 
 func startRelay(t *testing.T, box *outbox.Outbox, publish outbox.Publisher) {
@@ -172,7 +172,7 @@ func TestABacklogOfLargeEventsIsPublishedOverASlowLink(t *testing.T) {
 	}
 	far := stdlib.OpenDB(*config)
 	t.Cleanup(func() { far.Close() })
-	startRelay(t, must(outbox.Open(t.Context(), far)), func(context.Context, outbox.Event) error { return nil })
+	startRelay(t, must(outbox.OpenAs(t.Context(), far, "billing")), func(context.Context, outbox.Event) error { return nil })
 	if !within(30*time.Second, func() bool { return waiting(db) < events }) {
 		t.Error("after 30 s no event has been published")
 	}
@@ -187,7 +187,7 @@ func TestARelayThatIsStartedInATransactionPublishesOnlyWhatCommits(t *testing.T)
 	check(err)
 	defer db.Close()
 	cluster.Await("billing")
-	box, published := must(outbox.Open(t.Context(), db)), make(chan string, 100)
+	box, published := must(outbox.OpenAs(t.Context(), db, "billing")), make(chan string, 100)
 	var relay sync.WaitGroup
 	defer relay.Wait()
 	var stop context.CancelFunc
@@ -216,7 +216,7 @@ func TestAnEventIsNotAddedOutsideByAccident(t *testing.T) {
 	db, _, err := postgres.OpenDB(t.Context(), server.DSN(schema), keelwright.WithProfile(must(os.ReadFile(cluster.ServiceProfile("billing")))))
 	check(err)
 	defer db.Close()
-	box := must(outbox.Open(t.Context(), db)) // its own statements need no such context
+	box := must(outbox.OpenAs(t.Context(), db, "billing")) // its own statements need no such context
 	if err := box.Add(t.Context(), db, outbox.Event{Topic: topic}); err == nil || waiting(plain) != 0 {
 		t.Errorf("with a context that says nothing, Add returned %v, and the outbox has %d events", err, waiting(plain))
 	}

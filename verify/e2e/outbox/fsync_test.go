@@ -52,7 +52,7 @@ func TestNoEventIsPublishedThatOnlyAStandbyWithoutFsyncHas(t *testing.T) {
 		}
 		check(t, err)
 		defer pools[way].Close()
-		boxes[way], err = outbox.Open(ctx, pools[way])
+		boxes[way], err = outbox.OpenAs(ctx, pools[way], "billing")
 		check(t, err)
 	}
 	pair.Standby.Kill()

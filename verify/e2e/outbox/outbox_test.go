@@ -49,7 +49,7 @@ func TestOutbox(t *testing.T) {
 					db, err := server.Open(name + "_test")
 					check(t, err)
 					defer db.Close()
-					box, err := outbox.Open(t.Context(), db)
+					box, err := outbox.OpenAs(t.Context(), db, "billing")
 					check(t, err)
 					test(t, db, box)
 				})
@@ -80,7 +80,7 @@ func TestTheRelayWorksWhateverItsPoolsSettings(t *testing.T) {
 			awkward := reopen(t, db, server.DSN("billing")+settings)
 			defer awkward.Close()
 			awkward.SetMaxOpenConns(1)
-			box, err := outbox.Open(t.Context(), awkward)
+			box, err := outbox.OpenAs(t.Context(), awkward, "billing")
 			check(t, err)
 			aTransactionMayAddManyEvents(t, db, box)
 			var limit string
@@ -160,7 +160,7 @@ func aRelayThatFreezesAsItDeletesHoldsUpNoOther(t *testing.T, db *sql.DB, box *o
 	f := &freezer{driver: db.Driver(), dsn: dsn, frozen: make(chan struct{}), thawed: make(chan struct{})}
 	itsPool := sql.OpenDB(f)
 	defer itsPool.Close()
-	itsBox, err := outbox.Open(t.Context(), itsPool)
+	itsBox, err := outbox.OpenAs(t.Context(), itsPool, "billing")
 	check(t, err)
 	check(t, box.Add(t.Context(), db, outbox.Event{Topic: "booked", Payload: []byte("first")}))
 	var b broker
@@ -345,7 +345,7 @@ func TestAnEventKeepsItsBytesWhateverMariaDBMakesOfText(t *testing.T) {
 		db, err := sql.Open("mysql", server.DSN(name)+"&interpolateParams=false"+setting)
 		check(t, err)
 		defer db.Close()
-		box, err := outbox.Open(t.Context(), db)
+		box, err := outbox.OpenAs(t.Context(), db, "billing")
 		check(t, err)
 		for _, want := range []outbox.Event{{Topic: "réservé", Key: "\xff\xbf'", Payload: []byte("\x08\x96\x01\x00")}, {Topic: "empty"}} {
 			check(t, box.Add(t.Context(), db, want))

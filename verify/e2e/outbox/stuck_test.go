@@ -72,7 +72,7 @@ func stuckEventsHoldUpNoOtherKey(t *testing.T, db *sql.DB, box *outbox.Outbox) {
 func aLeaseEndsThoughTheClockHasGoneBack(t *testing.T, db *sql.DB, box *outbox.Outbox) {
 	tx, err := db.BeginTx(t.Context(), nil)
 	check(t, err)
-	_, err = tx.Exec(`UPDATE keelwright_relay SET holder = 'gone', expires = expires + INTERVAL '1' HOUR WHERE id = 0`)
+	_, err = tx.Exec(`UPDATE keelwright_relay SET holder = 'gone', expires = expires + INTERVAL '1' HOUR WHERE id > 0`)
 	check(t, errors.Join(err, tx.Commit()))
 	add(t, db, box, outbox.Event{Topic: "booked", Key: "later"})
 	var b broker
@@ -112,7 +112,7 @@ func TestNoEventIsPublishedBeforeTheStandbyHasIt(t *testing.T) {
 			defer db.Close()
 			db = reopen(t, db, pair.Primary.DSN("billing")+setting)
 			defer db.Close()
-			box, err := outbox.Open(t.Context(), db)
+			box, err := outbox.OpenAs(t.Context(), db, "billing")
 			check(t, err)
 			tx, err := db.BeginTx(t.Context(), nil)
 			check(t, err)
@@ -153,12 +153,12 @@ func TestNoEventIsPublishedBecauseAWaitForTheStandbyWasCancelled(t *testing.T) {
 	check(t, err)
 	defer db.Close()
 	const grant = `GRANT pg_read_all_stats TO clerk`
-	if _, err := outbox.Open(t.Context(), db); !strings.Contains(fmt.Sprint(err), grant) {
+	if _, err := outbox.OpenAs(t.Context(), db, "billing"); !strings.Contains(fmt.Sprint(err), grant) {
 		t.Errorf("a role that cannot see the standby got %v", err)
 	}
 	_, err = operator.Exec(grant)
 	check(t, err)
-	box, err := outbox.Open(t.Context(), db)
+	box, err := outbox.OpenAs(t.Context(), db, "billing")
 	check(t, errors.Join(err, pair.Cut()))
 
 	var b broker
@@ -188,7 +188,7 @@ func TestNoEventIsPublishedWhileAKillCouldEndTheWaitForTheStandby(t *testing.T) 
 	db, err := pair.Primary.Open("billing")
 	check(t, err)
 	defer db.Close()
-	box, err := outbox.Open(t.Context(), db)
+	box, err := outbox.OpenAs(t.Context(), db, "billing")
 	check(t, err)
 	gate, err := db.Conn(t.Context())
 	check(t, err)
@@ -232,7 +232,7 @@ func relayBesideAStoppedStandby(t *testing.T, ownUser bool) {
 	standby, err := pair.Standby.Open("")
 	check(t, err)
 	defer standby.Close()
-	box, err := outbox.Open(t.Context(), db)
+	box, err := outbox.OpenAs(t.Context(), db, "billing")
 	check(t, err)
 	store, err := mysql.Open(t.Context(), pair.Primary.DSN("billing"), mysql.NoHandler)
 	check(t, err)
@@ -261,7 +261,7 @@ func relayBesideAStoppedStandby(t *testing.T, ownUser bool) {
 		own, err := sql.Open("mysql", "relay@"+server)
 		check(t, err)
 		defer own.Close()
-		box, err = outbox.Open(t.Context(), own)
+		box, err = outbox.OpenAs(t.Context(), own, "billing")
 		check(t, err)
 	}
 	defer relay(box, b.publish)()
@@ -286,7 +286,7 @@ func TestARelayPublishesWhatItHasReadThoughItsLeaseHasRunOut(t *testing.T) {
 	db, err := server.Open("")
 	check(t, err)
 	defer db.Close()
-	box, err := outbox.Open(t.Context(), db)
+	box, err := outbox.OpenAs(t.Context(), db, "billing")
 	check(t, err)
 	add(t, db, box, outbox.Event{Topic: "booked", Key: "slow"})
 	gate, err := db.BeginTx(t.Context(), nil)
@@ -299,7 +299,8 @@ func TestARelayPublishesWhatItHasReadThoughItsLeaseHasRunOut(t *testing.T) {
 	for reading := false; !reading; time.Sleep(5 * time.Millisecond) {
 		check(t, db.QueryRow(`SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)`).Scan(&reading))
 	}
-	_, err = gate.Exec(`DELETE FROM keelwright_relay`) // so that it never has the lease again
+	_, err = gate.Exec(`ALTER TABLE keelwright_relay ADD CHECK (id = 0) NOT VALID;
+		DELETE FROM keelwright_relay WHERE id > 0`) // so that it never has the lease again
 	check(t, errors.Join(err, gate.Commit()))
 	b.await(t, "slow", 1, 10*time.Second)
 }
