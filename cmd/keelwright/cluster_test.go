@@ -26,6 +26,8 @@ func (s shell) participate(profile string, release <-chan struct{}) (stop func()
 		switch string(req.Payload) {
 		case "no":
 			return keelwright.Decline("the reefers are full")
+		case "fail":
+			return errors.New("the printer is on fire")
 		case "wait":
 			select {
 			case <-release:

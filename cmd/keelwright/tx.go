@@ -45,6 +45,7 @@ protocol, as a client would. That decides a transaction that was left undecided.
 					report.Verdict = admin.Verdict{Outcome: outcome.String()}
 				}
 			}
+			report.Verdict = report.Explain(report.Try)
 			if flags.asJSON {
 				return printJSON(cmd.OutOrStdout(), report)
 			}

@@ -31,7 +31,7 @@ func (d *Decided) addClientsView(c Decided) {
 	if len(d.Services) == 0 {
 		d.Services = c.Services
 	}
-	if d.Cause == "" {
+	if d.Cause == "" && !d.committed() {
 		d.Cause, d.Service, d.Reason = c.Cause, c.Service, c.Reason
 	}
 }
@@ -76,14 +76,14 @@ func (d Decided) Laps() (laps []Lap) {
 
 // Why returns the newest tries that match a filter, with all that is known of each. The answers say who was silent.
 func (c *Client) Why(ctx context.Context, f Filter, most int) (Recent, []Answer[Recent]) {
-	answers := c.Recent(ctx, f)
-	found := MergeRecent(answers)
+	found, answers := c.Search(ctx, f, cmp.Or(c.Timeout, time.Minute))
 	found.Newest = found.Newest[:min(len(found.Newest), most)]
 	// Only one of a try's two views may have matched, or been among the newest. But each search waits for a silent acceptor.
 	for i, d := range found.Newest {
 		if d.ID != f.ID && len(Silent(answers)) == 0 && (d.Client == "" || len(d.Votes) == 0) {
 			both := MergeRecent(c.Recent(ctx, Filter{ID: d.ID})).Newest
 			found.Newest[i] = slices.Concat(both, []Decided{d})[0]
+			found.Newest[i].adopt(Verdict{Outcome: d.Outcome})
 		}
 	}
 	return found, answers

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -34,10 +33,9 @@ func (c *Console) transactions(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), searchTimeout)
-	defer cancel()
-	answers, latest := c.client.Recent(ctx, f), c.latest.Load()
-	l := listing{InDoubt: []inDoubt{}, More: latest.more, Recent: admin.MergeRecent(answers)}
+	found, answers := c.client.Search(r.Context(), f, searchTimeout)
+	latest := c.latest.Load()
+	l := listing{InDoubt: []inDoubt{}, More: latest.more, Recent: found}
 	for _, d := range l.Newest {
 		l.Laps = append(l.Laps, d.Laps())
 	}
@@ -59,14 +57,14 @@ func (c *Console) transaction(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	recent := make(chan *try, 1)
-	go func() {
-		defer close(recent)
-		if d := admin.MergeRecent(c.client.Recent(r.Context(), admin.Filter{ID: id})).Find(id); d != nil {
-			recent <- &try{*d, d.Laps()}
-		}
-	}()
+	recent := make(chan admin.Recent, 1) // side by side, so that a silent acceptor is waited for once
+	go func() { recent <- admin.MergeRecent(c.client.Recent(r.Context(), admin.Filter{ID: id})) }()
 	views := c.client.Transaction(r.Context(), id)
-	verdict := admin.Conclude(views)
-	reply(w, map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views, "try": <-recent})
+	found := (<-recent).Find(id)
+	verdict := admin.Conclude(views).Explain(found)
+	body := map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views}
+	if found != nil {
+		body["try"] = try{*found, found.Laps()}
+	}
+	reply(w, body)
 }

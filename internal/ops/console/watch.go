@@ -32,9 +32,11 @@ type overview struct {
 
 	Unapplied     []admin.Unapplied `json:"unapplied"`
 	CannotConnect []admin.Rejected  `json:"cannot_connect"`
+	Failures      []failure         `json:"failures"`
 
-	inDoubt []inDoubt // oldest first
-	more    bool      // some acceptor has more than it described
+	inDoubt []inDoubt           // oldest first
+	votes   []map[string]uint64 // of the recent samples, oldest first
+	more    bool                // some acceptor has more than it described
 }
 
 type acceptor struct {
@@ -77,9 +79,11 @@ func (w *watcher) sample(ctx context.Context) {
 	var (
 		wg      sync.WaitGroup
 		pending []admin.Answer[admin.Pending]
+		failed  admin.Recent
 	)
 	o := &overview{At: time.Now(), History: []point{}}
 	wg.Go(func() { pending = w.client.Pending(ctx, inDoubtAfter) })
+	wg.Go(func() { failed = admin.MergeRecent(w.client.Recent(ctx, admin.Filter{Outcome: "aborted"})) })
 	statuses := w.client.Status(ctx)
 	wg.Wait()
 
@@ -102,7 +106,10 @@ func (w *watcher) sample(ctx context.Context) {
 	}
 	if before := w.latest.Load(); before != nil {
 		o.follow(before)
+		o.votes = slices.Clone(before.votes[max(len(before.votes)-recentSamples, 0):])
 	}
+	o.votes = append(o.votes, preparedVotes(statuses))
+	o.Failures = o.findFailures(failed.Newest)
 	w.latest.Store(o)
 }
 

@@ -21,9 +21,10 @@ function readFragment() {
   for (const name of filters) byId('filter')[name].value = fragment(name);
 }
 
-async function get(path) {
-  const response = await fetch(path, {headers: {Authorization: `Bearer ${sessionStorage.getItem('token') ?? ''}`}}).catch(() => {
-    throw new Error('`keelwright console` has stopped, or cannot be reached.');
+async function get(path, seconds = 30) {
+  const headers = {Authorization: `Bearer ${sessionStorage.getItem('token') ?? ''}`};
+  const response = await fetch(path, {headers, signal: AbortSignal.timeout(1000 * seconds)}).catch(() => {
+    throw new Error('Stale: `keelwright console` has stopped, or cannot be reached.');
   });
   if (response.ok) return response.json();
   const fromProxy = !response.headers.get('Content-Type')?.startsWith('text/plain');
@@ -33,7 +34,7 @@ async function get(path) {
 
 // health is that of the worst group, and then of the services. An acceptor serves only while it
 // reaches a majority.
-function health({acceptors, services, unapplied}) {
+function health({acceptors, services, unapplied, failures}) {
   const groups = Map.groupBy(acceptors, a => a.group);
   const {group, size, majority, serving} = [...groups.values()]
     .map(members => ({...members[0], serving: members.filter(a => a.view?.serving).length}))
@@ -43,6 +44,9 @@ function health({acceptors, services, unapplied}) {
   const absent = down.length === 1 ? `${down[0].name} is down` : `${count(down.length)} services are down`;
   if (serving === size && down.length) return pill('warn', `Degraded: ${absent}; all ${acceptors.length} acceptors are serving`);
   if (serving === size && unapplied[0]?.age_ns > 5e9) return pill('warn', `Degraded: ${unapplied[0].service} has not applied a part`);
+  const slow = services.find(s => s.state === 'slow');
+  if (serving === size && failures) return pill('warn', `Degraded: ${failures[0].who} ${failures[0].what}`);
+  if (serving === size && slow) return pill('warn', `Degraded: ${slow.name} is slow`);
   if (serving === size) return pill('good', `Healthy: all ${acceptors.length} acceptors are serving`);
   if (serving === 0) return pill('bad', `No majority${where}: nothing can be decided`);
   return pill('warn', `Degraded: ${serving} of ${size} are serving${where}` + (serving <= majority ? ', with none to spare' : '') +
@@ -98,8 +102,9 @@ const lapRow = ({name, took_ns, within}, whole) =>
 const timeTable = ({took_ns, client, laps}) => table(['Where its time went', ['Took', 'number'], ''],
   [[html('b', {}, client ? `in all, at ${client}` : 'from its submission'), duration(took_ns), ''], ...(laps ?? []).map(lap => lapRow(lap, took_ns))]);
 
-function showTrouble({services, unapplied, cannot_connect}) {
+function showTrouble({services, unapplied, cannot_connect, failures}) {
   const rows = [
+    ...(failures ?? []).map(({who, what}) => [who, what]),
     ...unapplied.map(u => [u.service, [idLink(u.id), ` is ${u.outcome}, and not applied after ${duration(u.age_ns)}: ${u.error}`]]),
     ...(cannot_connect ?? []).map(({holder, reason}) => [holder, `cannot connect: ${reason}`]),
     ...services.filter(s => s.trouble).map(({name, trouble}) => [name, trouble]),
@@ -186,19 +191,22 @@ async function showTransaction() {
     return;
   }
   const [, verdict, explanation] = tx.summary.match(/^([a-z]+):? (.*)$/s);
-  show('tx-summary', pill(tones[tx.outcome] ?? 'warn', verdict), explanation);
+  show('tx-summary', pill(tones[tx.outcome] ?? 'warn', verdict), explanation,
+    tx.try ? muted(` It ended ${duration(tx.try.age_ns)} ago${tx.try.key ? `, with the key ${tx.try.key}` : ''}.`) : '');
   show('tx-time', tx.try ? timeTable(tx.try) : '');
   show('tx-views', table(
     ['Acceptor', 'Role', 'Knows', 'Epoch', 'Ballot promised', 'Ballot accepted', ['Votes', 'prose']], tx.acceptors.map(viewRow)));
 }
 
+// The lists can wait for a silent acceptor, so they do not hold up the next overview.
+let listing;
 async function refresh() {
   const main = document.querySelector('main');
   try {
-    const overview = await get('api/overview');
+    const overview = await get('api/overview', 3);
     [main.hidden, byId('sign-in').hidden, main.className] = [false, true, '']; // first, since a hidden chart has no size
     showOverview(overview);
-    await Promise.all([showTransactions(), showTransaction()]);
+    listing ??= Promise.all([showTransactions(), showTransaction()]).finally(() => { listing = undefined; });
   } catch (error) {
     show('health', pill('bad', error.message));
     main.className = 'stale';
