@@ -3,45 +3,22 @@ package keelwright
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/printable"
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
-// ErrEscaped is matched by an [EscapedError].
-var ErrEscaped = errors.New("a call may have been run outside its transaction")
-
-// An EscapedError reports that a server answered a joined call without joining, as a replica without Keelwright does.
-// The transaction has not committed, but whatever that server did stays, and another try could do it again. So this does not
-// match [ErrAborted]. If the work's [Key] has committed before, or may have, it comes in an [UnknownError].
-// The same client's next call with that key then only asks about the key.
-type EscapedError struct {
-	Service string // that was called
-	Reason  string // why the try failed
-
-	success bool // the server's answer
-}
-
-func (e *EscapedError) Error() string {
-	return fmt.Sprintf("this try did not commit, but a call of %s may have been run outside it, so see what that did before trying again: %s",
-		printable.String(e.Service), printable.String(e.Reason))
-}
-
-// Is makes the error match [ErrEscaped].
-func (*EscapedError) Is(target error) bool { return target == ErrEscaped }
-
 // failedTry returns the error of a try that has not been submitted, given that of its function.
 func failedTry(err error, tally steps.Tally) error {
 	switch stray := tally.Stray; {
 	case stray.Answered:
-		return &EscapedError{stray.Service, tally.Failure.Reason, stray.Success}
+		return api.NewEscapedError(stray, tally.Failure.Reason)
 	case stray.Service != "":
 		aborted, ok := abortedBy(err, tally.Failure).(*AbortedError)
 		if !ok { // ErrInvalid would say that nothing happened
@@ -88,7 +65,7 @@ func (e *escapes) take(p *plan) error {
 // If the call succeeded, and so has done the work twice, it returns an earlier commit only to a caller that has been told.
 func (c *Client) firstTryAfterEscape(ctx context.Context, p *plan, escaped *EscapedError, told bool) (commit, error) {
 	done, err := c.firstTry(ctx, p, escaped)
-	if err == nil && (told || !escaped.success) {
+	if err == nil && (told || !api.EscapeSucceeded(escaped)) {
 		return done, nil
 	} else if err != nil && !errors.Is(err, ErrUnknown) {
 		return commit{}, escaped

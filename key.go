@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -21,10 +21,6 @@ import (
 
 // MaxKeyBytes is the size of the longest idempotency key.
 const MaxKeyBytes = 256
-
-// ErrKeyReused means that [Client.Exec] has applied nothing, because its [Key] has committed with other services or payloads.
-// It comes in an [UnknownError], since any other error says that the key is free. Trying again will not help.
-var ErrKeyReused = errors.New("the key has committed with another request")
 
 // Key gives the work an idempotency key, which is claimed in one service's store as part of the
 // transaction. Within that service's [WithKeyRetention] at most one try with that key commits, whichever
@@ -65,7 +61,7 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 	switch why := reply.Failure; {
 	case err != nil:
 		return commit{}, &UnknownError{Err: err}
-	case why != nil && why.Cause == protocol.Invalid && why.Reason == sdk.ErrPlainStore.Error():
+	case why != nil && why.Cause == protocol.Invalid && why.Reason == api.ErrPlainStore.Error():
 		return commit{}, fmt.Errorf("%w: service %q, which is to keep the key: %s", ErrInvalid, why.Service, why.Reason)
 	case why != nil: // even "no such service", which an acceptor also says if it has lost its disk while the service is away
 		return commit{}, &UnknownError{Err: textOf(why)}
@@ -131,5 +127,5 @@ func (p *plan) readKept(kept []byte) (commit, error) {
 	if p.differsFrom(record) {
 		return commit{}, &UnknownError{Err: fmt.Errorf("%w, in transaction %s", ErrKeyReused, ID(id.Bytes()))}
 	}
-	return commit{Result: Result{id.Bytes(), record.Values, true}, services: record.Services, whole: record.Whole}, nil
+	return commit{Result: Result{ID: id.Bytes(), Values: record.Values, Repeated: true}, services: record.Services, whole: record.Whole}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -49,5 +50,5 @@ func (s *Scope) checkPause(service string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tally.Fail(&why)
-	return newStepError(&why)
+	return api.NewStepError(&why)
 }

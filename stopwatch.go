@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -120,7 +121,7 @@ func (s *Scope) timeCall() (done func(steps.Reply, error)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		var service string
-		if failed, ok := errors.AsType[*sdk.CallError](err); ok {
+		if failed, ok := errors.AsType[*api.CallError](err); ok {
 			service, s.times.unanswered = failed.Service, cmp.Or(s.times.unanswered, failed.Service)
 		} else if reply.Failure != nil {
 			service = reply.Failure.Service

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -39,10 +40,10 @@ func participantConfig(store Store, trace Trace) sdk.ParticipantConfig {
 	return cfg
 }
 
-func publicPart(part protocol.Part) Part { return Part{part.ID.Bytes(), part.Service} }
+func publicPart(part protocol.Part) Part { return Part{Tx: part.ID.Bytes(), Service: part.Service} }
 
 func publicRequest(r sdk.Request) Request {
-	return Request{Part: publicPart(r.Part), Payload: r.Payload, Priority: r.Priority, Roster: r.Roster, result: r.Result}
+	return api.WithResultSlot(Request{Part: publicPart(r.Part), Payload: r.Payload, Priority: r.Priority, Roster: r.Roster}, r.Result)
 }
 
 type storeAdapter struct{ store Store }
@@ -80,7 +81,7 @@ func (a storeAdapter) Confirm(ctx context.Context, part protocol.Part) error {
 func (a storeAdapter) Forget(ctx context.Context, floors []protocol.Epoch) error {
 	public := make([]Epoch, len(floors))
 	for i, e := range floors {
-		public[i] = Epoch{uint64(e.Series), e.Number}
+		public[i] = Epoch{Series: uint64(e.Series), Number: e.Number}
 	}
 	return a.store.Forget(ctx, public)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -18,14 +19,9 @@ type failovers struct {
 	told    uint64                        // to the protocol, in the runner's turns
 	checked atomic.Uint64                 // the count at which the store was last found to lack nothing
 
-	mayBegin atomic.Bool                    // as the protocol last said
-	awaits   atomic.Pointer[uncheckedError] // likewise, or nil
+	mayBegin atomic.Bool                        // as the protocol last said
+	awaits   atomic.Pointer[api.UncheckedError] // likewise, or nil
 }
-
-// An uncheckedError says what the check of the store waits for; see [participant.Participant.Awaits].
-type uncheckedError string
-
-func (e uncheckedError) Error() string { return string(e) }
 
 type failoversKey struct{}
 
@@ -71,7 +67,7 @@ func (p *Participant) noteFailovers() {
 	}
 }
 
-var errRechecking = fmt.Errorf("%w: the service's store has yet to show that it has every key", ErrConflict)
+var errRechecking = fmt.Errorf("%w: the service's store has yet to show that it has every key", api.ErrConflict)
 
 var errUncounted = errors.New("the service's store does not say when its database fails over, so it could lose a key unnoticed, and takes none. " +
 	"Nothing was applied. Have its Identity call CountFailovers")
@@ -87,7 +83,7 @@ func (p *Participant) noteChecked() {
 	}
 	if what := p.machine.Awaits(); what == "" {
 		f.awaits.Store(nil)
-	} else if was := f.awaits.Swap(new(uncheckedError(what))); was == nil || was.Error() != what {
+	} else if was := f.awaits.Swap(new(api.UncheckedError(what))); was == nil || was.Error() != what {
 		p.warnings.warn(p.logger, "the service refuses work, because "+what)
 	}
 	if p.machine.HasEveryKey() {
@@ -118,7 +114,7 @@ func (f *failovers) awaitCheck(ctx context.Context) error {
 			return *err
 		}
 		if waited >= steps.Lease || ctx.Err() != nil {
-			return uncheckedError("the acceptors have yet to check its store")
+			return api.UncheckedError("the acceptors have yet to check its store")
 		}
 		time.Sleep(checkPollInterval)
 	}

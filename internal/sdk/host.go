@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -52,7 +53,7 @@ func (h *Host) begin(ctx context.Context, w *openWork, service string, info Work
 	h.p.sharding.noteBegun(w)
 	work, err := w.Begin(func() (Work, error) { return h.store.Begin(ctx, service, info) })
 	if err == steps.ErrEnded {
-		err = ErrWorkEnded
+		err = api.ErrWorkEnded
 	}
 	return work, err
 }
@@ -99,7 +100,7 @@ func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *pro
 	case r.Kind == steps.Await || r.Kind == steps.Fetch:
 		h.query(key, r, route)
 	case h.store == nil:
-		h.machine.Respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: key.Service, Reason: ErrPlainStore.Error()}))
+		h.machine.Respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: key.Service, Reason: api.ErrPlainStore.Error()}))
 	case r.Kind == steps.Check:
 		h.query(key, r, route)
 	case r.Kind == steps.Release:
@@ -110,7 +111,7 @@ func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *pro
 			h.machine.Respond(route, steps.Failed(steps.WhyNoRoom(key.Service)))
 		case err == nil:
 			j := h.p.newJob(requestJob, protocol.Part{})
-			j.ctx.Context = withSpan(entered.Work.Context(), span)
+			j.ctx.Context = api.WithSpan(entered.Work.Context(), span)
 			info := WorkInfo{Name: key.Name, Client: key.Client, Priority: r.Priority, First: r.First}
 			j.hosted = h.p.cfg.NewStep(h, Step{Entered: entered, Service: key.Service, Info: info, Kind: r.Kind, Slot: r.Slot, Data: r.Data})
 		case err != steps.ErrRepeated:

@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -38,7 +39,7 @@ type Step struct {
 	Slot    shard.Slot
 	Data    []byte
 
-	result ResultSlot
+	result api.ResultSlot
 	route  steps.Route
 	reply  []byte
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 )
@@ -15,14 +16,14 @@ import (
 // commitLacked is Commit for a part that the store has been found to lack. If it is another service's, our floors are about to
 // hide that, so the loss is noted in the store first.
 func (p *Participant) commitLacked(ctx context.Context, part protocol.Part) error {
-	if err := p.cfg.Store.Commit(ctx, part); err != nil && !errors.Is(err, ErrLost) {
+	if err := p.cfg.Store.Commit(ctx, part); err != nil && !errors.Is(err, api.ErrLost) {
 		return err
 	}
 	if has, err := p.hasPart(ctx, part); has || err != nil {
 		return err
 	}
 	if slices.Contains(p.host.Services, part.Service) {
-		return cmp.Or(p.checkLoss(), ErrLost)
+		return cmp.Or(p.checkLoss(), api.ErrLost)
 	}
 	mark := identity.LossMark(part)
 	if noted, err := p.hasMark(ctx, mark); noted || err != nil {

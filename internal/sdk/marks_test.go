@@ -5,6 +5,7 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
@@ -34,9 +35,9 @@ func (s *slipperyStore) Forget(_ context.Context, floors []protocol.Epoch) error
 
 func (s *slipperyStore) Confirm(_ context.Context, part protocol.Part) error {
 	if s.call(); part.ID.Epoch.Number < s.floors[part.ID.Epoch.Series] {
-		return ErrForgotten
+		return api.ErrForgotten
 	}
-	return ErrLost
+	return api.ErrLost
 }
 
 func markerOf(store Store) marker {

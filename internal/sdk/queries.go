@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -37,12 +38,12 @@ func (h *Host) check(q *steps.Query, service, key string, slot shard.Slot) {
 	case err == nil:
 		h.respond(route, reply.Encode())
 	case errors.As(err, new(*shard.Redirect)):
-		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: service, Reason: WhyNot(err).Reason}))
-	case errors.As(err, new(uncheckedError)):
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: service, Reason: api.WhyNot(err).Reason}))
+	case errors.As(err, new(api.UncheckedError)):
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Unreachable, Service: service, Reason: err.Error()}))
 	case errors.Is(err, errAnothersKey): // which asking again would not mend
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: service, Reason: err.Error()}))
-	case !errors.Is(err, ErrConflict) && !errors.Is(err, ErrNoRoom): // those pass, and the client repeats a question that has no answer
+	case !errors.Is(err, api.ErrConflict) && !errors.Is(err, api.ErrNoRoom): // those pass, and the client repeats a question that has no answer
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}))
 	}
 }
@@ -126,12 +127,12 @@ func (h *Host) answerApplied(q *steps.Query) {
 	defer cancel()
 	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, q.Part) })
 	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
-	if forgotten := errors.Is(err, ErrForgotten); (err == nil && q.Kind == steps.Fetch || forgotten) && h.store != nil {
+	if forgotten := errors.Is(err, api.ErrForgotten); (err == nil && q.Kind == steps.Fetch || forgotten) && h.store != nil {
 		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
 			return h.store.Claim(ctx, work, resultKey(q.Part), nil)
 		})
 		if forgotten && err == nil && !reply.Found { // a result is committed with its part, and outlasts the receipt
-			err = ErrForgotten
+			err = api.ErrForgotten
 		}
 	}
 	if err == nil && !q.Fresh {
@@ -142,10 +143,10 @@ func (h *Host) answerApplied(q *steps.Query) {
 	case err == errMovedAndLost:
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: q.Part.Service, Reason: err.Error()}))
 		return
-	case errors.Is(err, ErrLost):
+	case errors.Is(err, api.ErrLost):
 		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
 			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or it had none in this transaction"}}
-	case errors.Is(err, ErrForgotten):
+	case errors.Is(err, api.ErrForgotten):
 		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Stale, Service: q.Part.Service,
 			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or the retention has passed, or it had none in this transaction"}}
 	case err != nil:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -42,7 +43,7 @@ func recoverPart(ctx context.Context, store Store, part protocol.Part, raise pro
 	wanted := formatRegister(raise)
 	r, err := store.Recover(ctx, part, wanted)
 	switch {
-	case errors.Is(err, ErrForgotten):
+	case errors.Is(err, api.ErrForgotten):
 		return protocol.Record{State: protocol.PartForgotten}, nil
 	case err != nil:
 		return protocol.Record{}, err

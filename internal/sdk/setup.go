@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/pki"
@@ -26,14 +27,14 @@ type Setup struct {
 func NewSetup(ctx context.Context, profilePath string, profileText []byte, logger *slog.Logger, roles ...pki.Role) (*Setup, error) {
 	source, err := findProfile(profilePath, profileText, roles[0])
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, fmt.Errorf("%w: %w", api.ErrInvalid, err)
 	}
 	p, err := source.load()
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, fmt.Errorf("%w: %w", api.ErrInvalid, err)
 	}
 	if !slices.Contains(roles, p.Identity.Role) {
-		return nil, fmt.Errorf("%w: %s is for the role %q, and this needs %q", ErrInvalid, source.name, p.Identity.Role, roles[0])
+		return nil, fmt.Errorf("%w: %s is for the role %q, and this needs %q", api.ErrInvalid, source.name, p.Identity.Role, roles[0])
 	}
 	keyring := config.NewKeyring(p, transport.EnvFrom(ctx).WallClock)
 	n := node.New(transport.Config{TLS: keyring.TLS(), Logger: logger})

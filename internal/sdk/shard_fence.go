@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -69,9 +70,9 @@ func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
 	}
 	switch {
 	case len(names) != 1:
-		return nil, fmt.Errorf("%w: a shard's credential must name one service, and this one names %d", ErrInvalid, len(names))
+		return nil, fmt.Errorf("%w: a shard's credential must name one service, and this one names %d", api.ErrInvalid, len(names))
 	case cfg.Shards == nil || cfg.Work == nil:
-		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", ErrInvalid)
+		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", api.ErrInvalid)
 	}
 	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1), told: make(chan struct{}), risen: make(chan struct{}, 1)}, nil
 }
@@ -97,7 +98,7 @@ func (s *sharding) serveSlots(running context.Context, names []string) {
 		return ctx.Err()
 	}
 	direct.ServeSlots(shard.Server{Service: shard.Service(names[0]), Doubts: s.doubts, Await: await, AwaitRead: func() error {
-		if refusal := context.Cause(running); errors.Is(refusal, ErrWrongStore) {
+		if refusal := context.Cause(running); errors.Is(refusal, api.ErrWrongStore) {
 			return refusal
 		} else if s.tenure.Load() != 0 {
 			return nil
@@ -157,14 +158,14 @@ func (p *Participant) checkWhole(ctx context.Context) error {
 	}
 	isHolder := func(service string) bool { _, is := r.HolderIn(service); return is } // and not another service in the same store
 	if hadAny && lacksAny && slices.ContainsFunc(p.profile.Identity.Services, isHolder) {
-		return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the name and the %s that it had", ErrWrongStore, shardedVariable)
+		return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the name and the %s that it had", api.ErrWrongStore, shardedVariable)
 	}
 	return err
 }
 
 func (p *Participant) onSplit(secondShard string) {
 	p.stopForWrongStore(fmt.Errorf("%[1]w: %[2]q exists, so this store cannot be the whole service: start it with the %[3]s that the first shard had. "+
-		"If no slot has ever been moved, set %[3]s=%[4]s instead", ErrWrongStore, secondShard, shardedVariable, neverSharded))
+		"If no slot has ever been moved, set %[3]s=%[4]s instead", api.ErrWrongStore, secondShard, shardedVariable, neverSharded))
 }
 
 // undoSplit comes after the participant has stopped. If it was never admitted, its store need not become a shard.
@@ -201,7 +202,7 @@ func (s *sharding) noteBegun(w *openWork) {
 	}
 }
 
-var errStarting = fmt.Errorf("%w: the shard is still starting", ErrConflict)
+var errStarting = fmt.Errorf("%w: the shard is still starting", api.ErrConflict)
 
 // adviceOnShards explains a rival that is this very store, on the other side of becoming a shard. Otherwise it returns "".
 func (p *Participant) adviceOnShards(b protocol.Binding) string {
@@ -224,7 +225,7 @@ func (s *sharding) self() shard.Self {
 func (s *sharding) decode(b []byte) (shard.Record, error) {
 	r, err := shard.DecodeRecord(b)
 	if err == nil && r.Holder != s.initial.Holder {
-		err = fmt.Errorf("%w: it belongs to another shard, and each needs a store of its own", ErrWrongStore)
+		err = fmt.Errorf("%w: it belongs to another shard, and each needs a store of its own", api.ErrWrongStore)
 	}
 	r.Tenure = cmp.Or(r.Tenure, s.initial.Tenure) // the first records are written before the acceptors have accepted the setting
 	return r, err
@@ -274,7 +275,7 @@ func (s *sharding) share(ctx context.Context, work Work, slot shard.Slot) (r sha
 		return r, err
 	}
 	b, err := tx.Share(ctx, slot)
-	if errors.Is(err, ErrConflict) && !errors.Is(err, ErrWorkEnded) { // only a move locks a slot's record
+	if errors.Is(err, api.ErrConflict) && !errors.Is(err, api.ErrWorkEnded) { // only a move locks a slot's record
 		return r, fmt.Errorf("%w (%w)", &shard.Redirect{Slot: slot, Owner: s.initial.Shard}, err)
 	} else if err != nil {
 		return r, err
@@ -319,7 +320,7 @@ func (s *sharding) refence(ctx context.Context, w *openWork, work func() (Work, 
 		return nil
 	}
 	if began := w.Tenure.Load(); began != 0 && began != s.tenure.Load() { // it passed the fence before this process heard of a restore
-		return ErrWorkEnded
+		return api.ErrWorkEnded
 	}
 	use, has := s.uses.Load(w)
 	if !has {
@@ -333,7 +334,7 @@ func (s *sharding) refence(ctx context.Context, w *openWork, work func() (Work, 
 		if r, err := s.share(ctx, open, x.slot); err != nil {
 			return err
 		} else if r != x.record {
-			return ErrWorkEnded
+			return api.ErrWorkEnded
 		}
 	}
 	return nil

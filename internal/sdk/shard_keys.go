@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 )
@@ -17,7 +18,7 @@ import (
 
 // KeySlot returns the slot of an idempotency key.
 func KeySlot(service, key string) shard.Slot {
-	return shard.OfHash(claimKey('k', shard.Service(service), key))
+	return shard.OfHash(api.NewClaimKey('k', shard.Service(service), key))
 }
 
 // recordMark follows the slot in the name of a record that a shard keeps, and tells it from a part's result.
@@ -29,7 +30,7 @@ const (
 // keyClaims returns the names of a key's two claims. In a shard they begin alike, and so move together.
 func (h *Host) keyClaims(service, key string) (first, record ClaimKey) {
 	service = shard.Service(service)
-	if first, record = claimKey('k', service, key), recordKey(service, key); h.p.sharding != nil {
+	if first, record = api.NewClaimKey('k', service, key), recordKey(service, key); h.p.sharding != nil {
 		copy(record[copy(record[:], first[:slotBytes]):], recordMark)
 	}
 	return first, record
@@ -38,7 +39,7 @@ func (h *Host) keyClaims(service, key string) (first, record ClaimKey) {
 // recall returns the record of a key that was committed before the service had shards. The first shard keeps both
 // its claims until they expire. It needs no fence, since the slot's owner has said that the key is taken.
 func (h *Host) recall(ctx context.Context, work Work, service, key, client string) (kept []byte, found bool, err error) {
-	owner, found, err := h.store.Claim(ctx, work, claimKey('k', service, key), nil)
+	owner, found, err := h.store.Claim(ctx, work, api.NewClaimKey('k', service, key), nil)
 	if !found {
 		return nil, false, err
 	} else if !h.maySee(client, owner) {

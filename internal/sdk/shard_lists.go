@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 )
@@ -46,7 +47,7 @@ func (h *Host) shardList(req Request) ([]byte, error) {
 }
 
 func (h *Host) readShardList(ctx context.Context, work Work, service, id string) ([]byte, bool, error) {
-	return h.store.Claim(ctx, work, claimKey('s', service, id), nil)
+	return h.store.Claim(ctx, work, api.NewClaimKey('s', service, id), nil)
 }
 
 func (h *Host) keepShardList(ctx context.Context, work Work, part protocol.Part, list []byte) error {
@@ -54,5 +55,5 @@ func (h *Host) keepShardList(ctx context.Context, work Work, part protocol.Part,
 		return nil
 	}
 	id := part.ID.Bytes()
-	return h.claimAnew(ctx, work, claimKey('s', part.Service, string(id[:])), list)
+	return h.claimAnew(ctx, work, api.NewClaimKey('s', part.Service, string(id[:])), list)
 }

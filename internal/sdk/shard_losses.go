@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -27,7 +28,7 @@ func emptiedMark(moves uint32) protocol.Epoch { return identity.NamedMark("empti
 
 func stampKey(part protocol.Part) ClaimKey {
 	id := part.ID.Bytes()
-	return claimKey('m', part.Service, string(id[:]))
+	return api.NewClaimKey('m', part.Service, string(id[:]))
 }
 
 // noteEmptied takes a repair's news. A reminder counts only if the store has forgotten.
@@ -158,7 +159,7 @@ func (c *Client) awaitTable(ctx context.Context, service string, n int, maxAge t
 		if err == nil {
 			return t, nil
 		}
-		if err != ErrNotSharded && err != ErrNoShard && !errors.Is(err, ErrClosed) {
+		if err != ErrNotSharded && err != ErrNoShard && !errors.Is(err, api.ErrClosed) {
 			select {
 			case <-time.After(pause):
 				continue

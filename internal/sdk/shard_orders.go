@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -24,9 +25,9 @@ func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, 
 	s := h.p.sharding
 	switch {
 	case s == nil:
-		return nil, Declined("the service has no shards: start it with " + shardedVariable + "=1")
+		return nil, api.Declined("the service has no shards: start it with " + shardedVariable + "=1")
 	case client != shard.Mover:
-		return nil, Declined("only the client named " + shard.Mover + " may move slots")
+		return nil, api.Declined("only the client named " + shard.Mover + " may move slots")
 	}
 	o, err := shard.DecodeOrder(data)
 	if err != nil {
@@ -92,7 +93,7 @@ func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (resu
 			records[i], err = s.self().Apply(o.Head, was[i])
 		}
 		if err != nil {
-			return nil, Declined(err.Error())
+			return nil, api.Declined(err.Error())
 		}
 	}
 	switch o.Op {
@@ -161,7 +162,7 @@ func checkCopy(ctx context.Context, tx shard.Tx, o shard.Order) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	} else if err := digest.Check(o.Data); err != nil {
-		return nil, Declined(err.Error())
+		return nil, api.Declined(err.Error())
 	}
 	return digest.Encode(), nil
 }
@@ -170,7 +171,7 @@ func checkCopy(ctx context.Context, tx shard.Tx, o shard.Order) ([]byte, error) 
 func checkEmpty(ctx context.Context, tx shard.Tx, slots shard.Range) error {
 	rows, _, err := tx.Rows(ctx, slots, nil)
 	if err == nil && len(rows) > 0 {
-		return Declined(fmt.Sprintf("it has the row %.60q of %v, which it does not own: a new shard must begin without such rows", rows[0].Key, slots))
+		return api.Declined(fmt.Sprintf("it has the row %.60q of %v, which it does not own: a new shard must begin without such rows", rows[0].Key, slots))
 	}
 	return err
 }
@@ -195,7 +196,7 @@ func exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ []byte, err 
 		} else if page.Rows, next, err = tx.Rows(ctx, o.Range, page.Next[min(1, len(page.Next)):]); err != nil {
 			return nil, err
 		} else if i := slices.IndexFunc(page.Rows, func(r shard.Row) bool { return len(r.Value) > maxRowBytes }); i >= 0 {
-			return nil, Declined(fmt.Sprintf("the row %.60q of %v takes %d bytes, and a move can carry only %d: make it smaller", page.Rows[i].Key, o.Range, len(page.Rows[i].Value), maxRowBytes))
+			return nil, api.Declined(fmt.Sprintf("the row %.60q of %v takes %d bytes, and a move can carry only %d: make it smaller", page.Rows[i].Key, o.Range, len(page.Rows[i].Value), maxRowBytes))
 		} else if len(next) > 0 {
 			page.Next = append([]byte{rowsCursor}, next...)
 			return page.Encode(), err

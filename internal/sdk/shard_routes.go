@@ -189,3 +189,8 @@ var (
 	// RoutesOf takes a *keelwright.Scope. The client is nil in a handler, which learns only from redirects.
 	RoutesOf func(scope any) (*Routes, *Client)
 )
+
+// Sending is set by the root package, and takes a *keelwright.Scope. It notes that a call which has its ticket is about to
+// leave the process. It returns the context in which to send it, and what to call once the scope has been told its end.
+// The scope calls hurry if it wants the call's end, and its code is no longer waiting for that.
+var Sending func(ctx context.Context, scope any, service string, hurry func()) (_ context.Context, ended func())

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -132,7 +133,7 @@ func (c *lockingChange) attempt(p *Participant, change func(context.Context) err
 	}
 	select {
 	case err := <-c.result:
-		if c.result = nil; errors.Is(err, ErrConflict) {
+		if c.result = nil; errors.Is(err, api.ErrConflict) {
 			c.gaveUpAt = time.Now()
 		}
 		return err
@@ -153,7 +154,7 @@ func (u *unfencedParts) ended(ctx context.Context, p *Participant) error {
 		now = slices.DeleteFunc(u.left, func(p protocol.Part) bool { return !slices.Contains(now, p) })
 	}
 	if u.left, u.listed = now, true; len(now) > 0 {
-		return fmt.Errorf("%w: transaction %v has not ended; see `keelwright pending`", ErrConflict, now[0].ID)
+		return fmt.Errorf("%w: transaction %v has not ended; see `keelwright pending`", api.ErrConflict, now[0].ID)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -16,7 +17,7 @@ func (h *Host) answerShort(q *steps.Query, short []byte) {
 	reply := steps.Reply{Found: q.Kind == steps.Fetch}
 	if reply.Found && h.store != nil {
 		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
-			value, found, err := h.store.Claim(ctx, work, claimKey('r', q.Part.Service, string(short)), nil)
+			value, found, err := h.store.Claim(ctx, work, api.NewClaimKey('r', q.Part.Service, string(short)), nil)
 			return bytes.TrimPrefix(value, []byte(protocol.ShortIDPrefix)), found, err
 		})
 	}

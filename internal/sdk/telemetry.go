@@ -8,26 +8,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/wire"
 )
 
 // This file sends [protocol.Telemetry]. A report leaves in a turn that is being taken anyway, so only a quiet client
 // wakes for one, and a service that is well sends none.
 
 const (
-	// telemetryInterval is the longest that news waits for a report.
-	telemetryInterval = 500 * time.Millisecond
 	// maxUntoldTries bounds what a client keeps while no acceptor has room for a report.
 	maxUntoldTries = 1024
 	// A part that is younger than unappliedAfter is most likely just being applied.
 	unappliedAfter = 250 * time.Millisecond
 )
-
-func telemetryMessage(t protocol.Telemetry) protocol.Message {
-	return protocol.Response{Tag: protocol.TelemetryTag, Body: wire.EncodeTelemetry(t)}
-}
 
 // untoldTries is what a client has yet to report.
 type untoldTries struct {
@@ -65,7 +59,7 @@ func (c *Client) NoteNoRoom() {
 
 func (c *Client) tellSoon() {
 	if u := &c.untold; !u.timed.Load() && c.runner != nil && !u.timed.Swap(true) {
-		time.AfterFunc(telemetryInterval, func() {
+		time.AfterFunc(api.TelemetryInterval, func() {
 			u.timed.Store(false)
 			u.due.Store(true)
 			c.runner.Wake()
@@ -109,7 +103,7 @@ func (c *Client) tellTries(now protocol.Time) {
 		u.tries = append(u.tries, protocol.Try{Outcome: protocol.Aborted, Why: why})
 	}
 	for tries := range slices.Chunk(u.tries, protocol.MaxTriesTold) {
-		c.machine.Net.Send(to, telemetryMessage(protocol.Telemetry{Tries: tries, Failures: u.failures}))
+		c.machine.Net.Send(to, api.TelemetryMessage(protocol.Telemetry{Tries: tries, Failures: u.failures}))
 		u.failures = nil
 	}
 	u.tries = slices.Delete(u.tries, 0, len(u.tries))
@@ -139,7 +133,7 @@ func (p *Participant) tellTrouble(now protocol.Time) {
 	if now < t.due {
 		return
 	}
-	t.due = now + telemetryInterval/2
+	t.due = now + api.TelemetryInterval/2
 	parts := p.machine.Unapplied(now)
 	held := map[protocol.Part]bool{}
 	for i := range parts {
@@ -158,7 +152,7 @@ func (p *Participant) tellTrouble(now protocol.Time) {
 	}
 	troubled := len(parts) > 0 || t.reviewError != nil
 	if troubled || t.told {
-		m := telemetryMessage(report)
+		m := api.TelemetryMessage(report)
 		for _, to := range p.host.machine.Audience {
 			p.node.Send(to, m)
 		}

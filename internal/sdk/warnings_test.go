@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/api"
 )
 
 func TestAStoreThatIsDownDoesNotFloodTheLog(t *testing.T) {
@@ -18,7 +20,7 @@ func TestAStoreThatIsDownDoesNotFloodTheLog(t *testing.T) {
 		for range 500 {
 			p.reportFailure(&Job{kind: finishJob, err: down})
 			p.reportFailure(&Job{kind: recoverJob, err: down})
-			p.reportFailure(&Job{kind: finishJob, err: ErrLost})
+			p.reportFailure(&Job{kind: finishJob, err: api.ErrLost})
 		}
 		time.Sleep(10 * time.Second)
 		p.reportFailure(&Job{kind: finishJob, err: down})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 )
@@ -100,7 +101,9 @@ func readDrawn(atLeast func(int) (bool, error)) (found int, err error) {
 
 // refuseStore is called in a turn, once the protocol takes no more work. The reason is completed with the word.
 func (p *Participant) refuseStore(reason string, generation uint64) {
-	p.pool.Go(func() { p.stopForWrongStore(fmt.Errorf("%w: %s %s", ErrWrongStore, reason, p.offerWord(generation))) })
+	p.pool.Go(func() {
+		p.stopForWrongStore(fmt.Errorf("%w: %s %s", api.ErrWrongStore, reason, p.offerWord(generation)))
+	})
 }
 
 // answerBareGeneration is called in each turn. An operator can ask for the word of a store that has not been refused, by

@@ -31,7 +31,7 @@ func TestAnEscapedCallIsNotSentAgainWhicheverShardHasItsKey(t *testing.T) {
 		escape := func(ctx context.Context) error {
 			sent++
 			stray := steps.Stray{Service: "vessel", Answered: true, Success: true}
-			keelwright.From(ctx).Calling()(nil, &sdk.CallError{Service: "vessel", Err: errors.New("no receipt"), Stray: stray})
+			keelwright.From(ctx).Calling()(nil, &api.CallError{Service: "vessel", Err: errors.New("no receipt"), Stray: stray})
 			return nil
 		}
 		if _, err := run(escape); !errors.Is(err, keelwright.ErrUnknown) || !errors.Is(err, keelwright.ErrEscaped) {

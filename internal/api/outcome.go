@@ -1,4 +1,4 @@
-package keelwright
+package api
 
 import (
 	"errors"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/printable"
-	"github.com/keelwright/keelwright/internal/sdk"
 )
 
 // An Outcome is what became of a transaction, as far as can be told.
@@ -45,14 +44,6 @@ func (c Cause) String() string {
 	return [...]string{"abandoned", "declined", "lock conflict", "prepare failed", "timed out",
 		"unreachable", "too busy", "no majority of acceptors is reachable", "submitted too late", "lock in too much demand"}[c]
 }
-
-// Every error from [Client.Submit] and [Client.Commit] matches exactly one of these.
-var (
-	ErrAborted = errors.New("transaction aborted") // see [AbortedError]
-	ErrRefused = errors.New("transaction refused") // see [RefusedError]
-	ErrUnknown = errors.New("outcome unknown")     // see [UnknownError]
-	ErrInvalid = sdk.ErrInvalid                    // nothing happened, and trying again will not help
-)
 
 // An AbortedError reports that no service applies its part: the abort is saved, or [Client.Run] gave
 // the work up without submitting it. The work may be tried again as a new transaction.
@@ -129,13 +120,6 @@ func (*UnknownError) Is(target error) bool { return target == ErrUnknown }
 
 // Unwrap returns why the wait ended.
 func (e *UnknownError) Unwrap() error { return e.Err }
-
-var (
-	// ErrClosed means that the client was closed.
-	ErrClosed = sdk.ErrClosed
-	// ErrExpired means that the acceptors no longer keep the transaction's outcome.
-	ErrExpired = errors.New("its outcome is no longer kept")
-)
 
 func explain(cause Cause, service, reason string) string {
 	s := cause.String()

@@ -1,4 +1,4 @@
-package keelwright
+package api
 
 import (
 	"encoding/binary"
@@ -26,9 +26,9 @@ func (id ID) Epoch() Epoch {
 	return Epoch{binary.BigEndian.Uint64(id[:8]), binary.BigEndian.Uint32(id[8:12])}
 }
 
-// hasResults reports whether each of the transaction's services keeps a result. Its client chose the last bit of the
+// HasResults reports whether each of the transaction's services keeps a result. Its client chose the last bit of the
 // hash to say so, since a service that has dropped a result cannot tell that it ever had one.
-func (id ID) hasResults() bool { return id[31]&1 != 0 }
+func HasResults(id ID) bool { return id[31]&1 != 0 }
 
 // String formats the ID as series-number-digest, in hexadecimal.
 func (id ID) String() string {

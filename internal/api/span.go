@@ -1,4 +1,4 @@
-package sdk
+package api
 
 import (
 	"context"
@@ -21,8 +21,8 @@ func SpanOf(ctx context.Context) *protocol.Span {
 	return span
 }
 
-// withSpan makes a client's span the parent of any that a participant starts.
-func withSpan(ctx context.Context, span *protocol.Span) context.Context {
+// WithSpan makes a client's span the parent of any that a participant starts.
+func WithSpan(ctx context.Context, span *protocol.Span) context.Context {
 	if span == nil {
 		return ctx
 	}

@@ -1,12 +1,11 @@
-package keelwright
+package api
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -80,23 +79,6 @@ type Work interface {
 // part's result. It is a hash, which covers the service's name.
 type ClaimKey [32]byte
 
-var (
-	// ErrWorkEnded means that a call came too late, or that the work of the earlier ones is lost.
-	// It matches [ErrConflict], so [Client.Run] tries again.
-	ErrWorkEnded = sdk.ErrWorkEnded
-
-	// ErrNoRoom is Begin's answer when the store has all the work that it can hold. [Client.Run] does not
-	// try again, since that would add to the overload.
-	ErrNoRoom = sdk.ErrNoRoom
-
-	// ErrElsewhere is Begin's answer when another replica holds work of the same name. The call would
-	// only wait for that work's locks, and could not be part of the same local transaction.
-	ErrElsewhere = errors.New("another replica of the service holds this transaction's work; send all of one transaction's calls to the same replica")
-
-	// ErrReplayed means that the work has had a call with the same nonce.
-	ErrReplayed = steps.ErrRepeated
-)
-
 // MaxResultBytes is the size of the largest result.
 const MaxResultBytes = 32 << 10
 
@@ -108,9 +90,30 @@ func (r Request) SetResult(value []byte) error {
 		return fmt.Errorf("the result has %d bytes, and the limit is %d", len(value), MaxResultBytes)
 	case r.result == nil:
 	case r.result.Unsupported:
-		return sdk.ErrPlainStore
+		return ErrPlainStore
 	default:
 		r.result.Value = append([]byte(nil), value...)
 	}
 	return nil
+}
+
+// Receipts are for middleware. A service that has joined a transaction passes them back to its caller, also
+// when the call has failed. Only Keelwright reads them.
+type Receipts []byte
+
+// A ResultSlot is where a handler leaves its result.
+type ResultSlot struct {
+	Value       []byte
+	Unsupported bool // the store has nowhere to keep one
+}
+
+// WithResultSlot returns the request with a place for its result.
+func WithResultSlot(r Request, slot *ResultSlot) Request {
+	r.result = slot
+	return r
+}
+
+// NewClaimKey names a claim of some kind.
+func NewClaimKey(kind byte, service, name string) ClaimKey {
+	return sha256.Sum256(append(append(append(make([]byte, 0, 128), kind, byte(len(service))), service...), name...))
 }

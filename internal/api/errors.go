@@ -1,7 +1,6 @@
-package sdk
+package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -12,6 +11,17 @@ import (
 
 // The root package publishes these under the same names, and says there what each means.
 var (
+	ErrAborted    = errors.New("transaction aborted")
+	ErrRefused    = errors.New("transaction refused")
+	ErrUnknown    = errors.New("outcome unknown")
+	ErrExpired    = errors.New("its outcome is no longer kept")
+	ErrEscaped    = errors.New("a call may have been run outside its transaction")
+	ErrKeyReused  = errors.New("the key has committed with another request")
+	ErrWrongStore = errors.New("this is not the service's store")
+	ErrBadTicket  = errors.New("the call's Keelwright ticket is not accepted")
+	ErrElsewhere  = errors.New("another replica of the service holds this transaction's work; " +
+		"send all of one transaction's calls to the same replica")
+	ErrReplayed        = steps.ErrRepeated
 	ErrInvalid         = errors.New("invalid request")
 	ErrClosed          = errors.New("the client is closed")
 	ErrConflict        = errors.New("held by another transaction")
@@ -49,7 +59,7 @@ func WhyNot(err error) *protocol.Why {
 		return &protocol.Why{Cause: protocol.Abandoned, Reason: redirect.Error()}
 	case err == shard.ErrNoKey: // the caller's mistake, which must not count against the service
 		return &protocol.Why{Cause: protocol.Invalid, Reason: err.Error()}
-	case errors.As(err, new(uncheckedError)):
+	case errors.As(err, new(UncheckedError)):
 		return &protocol.Why{Cause: protocol.Unreachable, Reason: err.Error()}
 	case errors.Is(err, ErrForgotten):
 		return &protocol.Why{Cause: protocol.Stale}
@@ -67,18 +77,7 @@ func WhyNot(err error) *protocol.Why {
 	return &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
 }
 
-// A CallError is that of a call over HTTP or gRPC that brought no receipts back. It adds the service, for telemetry.
-type CallError struct {
-	Service string
-	Err     error
-	Stray   steps.Stray // unless it was refused
-}
+// An UncheckedError says what the check of the store waits for; see [participant.Participant.Awaits].
+type UncheckedError string
 
-func (e *CallError) Error() string { return e.Err.Error() }
-
-func (e *CallError) Unwrap() error { return e.Err }
-
-// Sending is set by the root package, and takes a *keelwright.Scope. It notes that a call which has its ticket is about to
-// leave the process. It returns the context in which to send it, and what to call once the scope has been told its end.
-// The scope calls hurry if it wants the call's end, and its code is no longer waiting for that.
-var Sending func(ctx context.Context, scope any, service string, hurry func()) (_ context.Context, ended func())
+func (e UncheckedError) Error() string { return string(e) }
