@@ -19,7 +19,7 @@ type stepJob struct {
 
 	mu    sync.Mutex
 	call  *Call
-	work  sdk.Work
+	work  Work
 	ended bool
 }
 
@@ -34,19 +34,20 @@ func (x *stepJob) Value(key any) any {
 	defer x.mu.Unlock()
 	if x.call == nil {
 		x.call = new(Call)
-		x.call.init(x.host, x.Entered, x.Service, WorkInfo(x.Info))
-		if x.call.setWork(x.work); x.ended { // the handler has kept its context
+		x.call.init(x.host, x.Entered, x.Service, x.Info)
+		x.call.work = x.work
+		if x.ended { // the handler has kept its context
 			x.call.scope.close(context.Background())
 		}
 	}
 	return &x.call.scope
 }
 
-func (x *stepJob) setWork(work sdk.Work) {
+func (x *stepJob) setWork(work Work) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.work = work; x.call != nil {
-		x.call.setWork(work)
+		x.call.work = work
 	}
 }
 

@@ -23,8 +23,8 @@ type Host struct {
 	Routes   Routes // for the calls that its handlers make
 
 	p       *Participant
-	store   WorkStore   // nil if the participant's store is not one
-	machine *steps.Host // touched only in the runner's turns
+	store   api.WorkStore // nil if the participant's store is not one
+	machine *steps.Host   // touched only in the runner's turns
 	table   *steps.Table[*openWork]
 	rooms   steps.Rooms
 	barring bool // some clients from them; touched only in the runner's turns
@@ -42,16 +42,16 @@ type Host struct {
 type OpenCall = steps.Call[*openWork]
 
 // An openWork is the holder of one of the store's works.
-type openWork = steps.Holder[Work]
+type openWork = steps.Holder[api.Work]
 
 // begin returns the work in a holder, which the first caller begins.
-func (h *Host) begin(ctx context.Context, w *openWork, service string, info WorkInfo) (Work, error) {
+func (h *Host) begin(ctx context.Context, w *openWork, service string, info api.WorkInfo) (api.Work, error) {
 	if err := h.p.failovers.awaitCheck(ctx); err != nil {
 		return nil, err
 	}
 	info.KeyRetention = max(h.p.cfg.KeyRetention, time.Millisecond)
 	h.p.sharding.noteBegun(w)
-	work, err := w.Begin(func() (Work, error) { return h.store.Begin(ctx, service, info) })
+	work, err := w.Begin(func() (api.Work, error) { return h.store.Begin(ctx, service, info) })
 	if err == steps.ErrEnded {
 		err = api.ErrWorkEnded
 	}
@@ -62,7 +62,7 @@ func newHost(p *Participant, s *Setup) *Host {
 	replica := protocol.Replica(randomTag())
 	h := &Host{
 		Services: s.profile.Identity.Services, Keyring: s.keyring, p: p, store: p.cfg.Work,
-		table: steps.NewTable(replica, steps.NewHolder[Work]), origin: time.Now(),
+		table: steps.NewTable(replica, steps.NewHolder[api.Work]), origin: time.Now(),
 	}
 	h.machine = steps.NewHost(p.machine, p.node, replica, h.handle)
 	h.rooms.Now, h.rooms.Queueing = h.now, &h.machine.Queueing
@@ -112,7 +112,7 @@ func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *pro
 		case err == nil:
 			j := h.p.newJob(requestJob, protocol.Part{})
 			j.ctx.Context = api.WithSpan(entered.Work.Context(), span)
-			info := WorkInfo{Name: key.Name, Client: key.Client, Priority: r.Priority, First: r.First}
+			info := api.WorkInfo{Name: key.Name, Client: key.Client, Priority: r.Priority, First: r.First}
 			j.hosted = h.p.cfg.NewStep(h, Step{Entered: entered, Service: key.Service, Info: info, Kind: r.Kind, Slot: r.Slot, Data: r.Data})
 		case err != steps.ErrRepeated:
 			h.machine.Respond(route, steps.Failed(steps.WhyNot(key.Service, err)))

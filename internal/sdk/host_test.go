@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -17,7 +18,7 @@ import (
 func TestNewWorkDoesNotLengthenTheLeaseOfOlderWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for round := range 20_000 {
-			h := &Host{p: new(Participant), table: steps.NewTable(1, steps.NewHolder[Work]), origin: time.Now()}
+			h := &Host{p: new(Participant), table: steps.NewTable(1, steps.NewHolder[api.Work]), origin: time.Now()}
 			h.leaseTimer = time.AfterFunc(protocol.Never, h.expire)
 			enter := func(name byte) *steps.Call[*openWork] {
 				call, _, _ := h.enter(steps.Key{Name: steps.Name{name}}, 1, 0, steps.Route{})

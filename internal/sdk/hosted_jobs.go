@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/keelwright/keelwright/internal/api"
-	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -19,13 +18,13 @@ type HostedJob interface {
 type instructionJob struct{ client, result string }
 
 func (x *instructionJob) Run(h *Host, j *Job) (err error) {
-	x.result, err = h.prepare(j.ctx, j.request, x.client)
+	x.result, err = h.prepare(j.ctx, j.request(), x.client)
 	return err
 }
 
 func (x *instructionJob) Report(h *Host, j *Job) {
 	if x.result != "" {
-		h.p.machine.SetResult(j.request.Part, x.result)
+		h.p.machine.SetResult(j.part, x.result)
 	}
 }
 
@@ -34,7 +33,7 @@ func (x *instructionJob) Report(h *Host, j *Job) {
 type Step struct {
 	Entered *OpenCall
 	Service string
-	Info    WorkInfo
+	Info    api.WorkInfo
 	Kind    steps.Kind
 	Slot    shard.Slot
 	Data    []byte
@@ -45,7 +44,7 @@ type Step struct {
 }
 
 // Execute does what the step asks for, in its work. It tells began of the work before it calls the store.
-func (x *Step) Execute(ctx context.Context, h *Host, began func(Work)) (reply steps.Reply, err error) {
+func (x *Step) Execute(ctx context.Context, h *Host, began func(api.Work)) (reply steps.Reply, err error) {
 	w := x.Entered.Work
 	err = h.p.guard(func() error {
 		w.Turn.Lock()
@@ -64,7 +63,8 @@ func (x *Step) Execute(ctx context.Context, h *Host, began func(Work)) (reply st
 		} else if err := h.p.sharding.fence(ctx, work, x.Slot); err != nil {
 			return err
 		}
-		err = h.store.Call(ctx, work, Request{Part: protocol.Part{Service: x.Service}, Payload: x.Data, Priority: x.Info.Priority, Result: &x.result})
+		req := api.Request{Part: api.Part{Service: x.Service}, Payload: x.Data, Priority: x.Info.Priority}
+		err = work.Call(ctx, api.WithResultSlot(req, &x.result))
 		reply.Value = x.result.Value
 		return err
 	})

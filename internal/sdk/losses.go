@@ -16,7 +16,7 @@ import (
 // commitLacked is Commit for a part that the store has been found to lack. If it is another service's, our floors are about to
 // hide that, so the loss is noted in the store first.
 func (p *Participant) commitLacked(ctx context.Context, part protocol.Part) error {
-	if err := p.cfg.Store.Commit(ctx, part); err != nil && !errors.Is(err, api.ErrLost) {
+	if err := p.cfg.Store.Commit(ctx, publicPart(part)); err != nil && !errors.Is(err, api.ErrLost) {
 		return err
 	}
 	if has, err := p.hasPart(ctx, part); has || err != nil {

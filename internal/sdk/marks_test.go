@@ -12,7 +12,7 @@ import (
 
 // A slipperyStore goes back to a backup, with no error, just before one of its calls.
 type slipperyStore struct {
-	Store
+	api.Store
 	floors, backup map[protocol.SeriesID]uint32
 	callsLeft      int
 }
@@ -25,22 +25,24 @@ func (s *slipperyStore) call() {
 
 func (s *slipperyStore) Sync(context.Context) error { return nil }
 
-func (s *slipperyStore) Forget(_ context.Context, floors []protocol.Epoch) error {
+func (s *slipperyStore) Forget(_ context.Context, floors []api.Epoch) error {
 	s.call()
 	for _, floor := range floors {
-		s.floors[floor.Series] = max(s.floors[floor.Series], floor.Number)
+		series := protocol.SeriesID(floor.Series)
+		s.floors[series] = max(s.floors[series], floor.Number)
 	}
 	return nil
 }
 
-func (s *slipperyStore) Confirm(_ context.Context, part protocol.Part) error {
-	if s.call(); part.ID.Epoch.Number < s.floors[part.ID.Epoch.Series] {
+func (s *slipperyStore) Confirm(_ context.Context, part api.Part) error {
+	s.call()
+	if epoch := part.Tx.Epoch(); epoch.Number < s.floors[protocol.SeriesID(epoch.Series)] {
 		return api.ErrForgotten
 	}
 	return api.ErrLost
 }
 
-func markerOf(store Store) marker {
+func markerOf(store api.Store) marker {
 	return marker{&Participant{cfg: ParticipantConfig{Store: store}, ctx: context.Background(), host: &Host{Services: []string{"yard"}}}}
 }
 

@@ -116,7 +116,7 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 	defer cancel()
 	var reply steps.Reply
 	err := h.p.guard(func() error {
-		held, err := h.p.cfg.Store.Held(ctx)
+		held, err := h.p.held(ctx)
 		if i := slices.IndexFunc(held, func(p protocol.Part) bool { return p.Service == route.Service }); err == nil && i >= 0 {
 			id := held[i].ID.Bytes()
 			shards, _ := h.p.sharding.checkAtRest(ctx) // the part is objection enough

@@ -52,7 +52,7 @@ func (h *Host) lookUp(client, service, key string, slot shard.Slot) (steps.Reply
 	if slot == shard.Control {
 		return h.tellTable()
 	}
-	return h.read(client, service, func(ctx context.Context, work Work) ([]byte, bool, error) {
+	return h.read(client, service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
 		switch slot {
 		case shard.Earlier:
 			return h.recall(ctx, work, service, key, client)
@@ -64,10 +64,10 @@ func (h *Host) lookUp(client, service, key string, slot shard.Slot) (steps.Reply
 }
 
 // read looks at claims in work that it then discards. With the lowest priority it makes nobody fail.
-func (h *Host) read(client, service string, look func(context.Context, Work) ([]byte, bool, error)) (r steps.Reply, err error) {
+func (h *Host) read(client, service string, look func(context.Context, api.Work) ([]byte, bool, error)) (r steps.Reply, err error) {
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()
-	info := WorkInfo{Client: client, OnlyReadsClaims: true}
+	info := api.WorkInfo{Client: client, OnlyReadsClaims: true}
 	crand.Read(info.Name[:])
 	err = h.p.guard(func() error {
 		work, err := h.store.Begin(ctx, service, info)
@@ -100,7 +100,7 @@ func (h *Host) dropHeld(parts map[protocol.Part][]*steps.Query) {
 	defer cancel()
 	var held []protocol.Part
 	err := h.p.guard(func() (err error) {
-		held, err = h.p.cfg.Store.Held(ctx)
+		held, err = h.p.held(ctx)
 		return err
 	})
 	for _, part := range held {
@@ -125,11 +125,11 @@ func (h *Host) answerApplied(q *steps.Query) {
 	}
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()
-	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, q.Part) })
+	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, publicPart(q.Part)) })
 	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
 	if forgotten := errors.Is(err, api.ErrForgotten); (err == nil && q.Kind == steps.Fetch || forgotten) && h.store != nil {
-		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
-			return h.store.Claim(ctx, work, resultKey(q.Part), nil)
+		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
+			return work.Claim(ctx, resultKey(publicPart(q.Part)), nil)
 		})
 		if forgotten && err == nil && !reply.Found { // a result is committed with its part, and outlasts the receipt
 			err = api.ErrForgotten

@@ -20,7 +20,7 @@ const (
 	acceptedFormat = promisedFormat + "%1x"
 )
 
-func formatRegister(r protocol.Register) (text Register) {
+func formatRegister(r protocol.Register) (text api.Register) {
 	if !r.Promised.IsZero() {
 		text.Promised = fmt.Sprintf(promisedFormat, r.Promised.Round, uint64(r.Promised.Owner))
 	}
@@ -30,7 +30,7 @@ func formatRegister(r protocol.Register) (text Register) {
 	return text
 }
 
-func parseRegister(text Register) (r protocol.Register, ok bool) {
+func parseRegister(text api.Register) (r protocol.Register, ok bool) {
 	// Whatever does not parse, as an empty string does not, is judged by writing the result out again.
 	_, _ = fmt.Sscanf(text.Promised, promisedFormat, &r.Promised.Round, &r.Promised.Owner)
 	_, _ = fmt.Sscanf(text.Accepted, acceptedFormat, &r.Accepted.Round, &r.Accepted.Owner, &r.Outcome)
@@ -39,19 +39,19 @@ func parseRegister(text Register) (r protocol.Register, ok bool) {
 }
 
 // recoverPart calls [Store.Recover], and passes on no answer that breaks its contract.
-func recoverPart(ctx context.Context, store Store, part protocol.Part, raise protocol.Register) (protocol.Record, error) {
+func recoverPart(ctx context.Context, store api.Store, part protocol.Part, raise protocol.Register) (protocol.Record, error) {
 	wanted := formatRegister(raise)
-	r, err := store.Recover(ctx, part, wanted)
+	r, err := store.Recover(ctx, publicPart(part), wanted)
 	switch {
 	case errors.Is(err, api.ErrForgotten):
 		return protocol.Record{State: protocol.PartForgotten}, nil
 	case err != nil:
 		return protocol.Record{}, err
-	case r.State == protocol.PartCommitted:
+	case r.State == api.PartCommitted:
 		return protocol.Record{State: protocol.PartCommitted}, nil
-	case r.State == protocol.PartVetoed:
+	case r.State == api.PartVetoed:
 		return protocol.Record{State: protocol.PartVetoed}, nil
-	case r.State != protocol.PartHeld:
+	case r.State != api.PartHeld:
 		return protocol.Record{}, fmt.Errorf("its Recover returned the unknown state %d", r.State)
 	}
 	register, ok := parseRegister(r.Register)

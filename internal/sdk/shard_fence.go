@@ -256,7 +256,7 @@ func (s *sharding) table(ctx context.Context) (*shard.Table, error) {
 }
 
 // fence lets work use a slot, or says why not. A service that is not a shard has every key.
-func (s *sharding) fence(ctx context.Context, work Work, slot shard.Slot) error {
+func (s *sharding) fence(ctx context.Context, work api.Work, slot shard.Slot) error {
 	if s == nil {
 		return nil
 	}
@@ -264,7 +264,7 @@ func (s *sharding) fence(ctx context.Context, work Work, slot shard.Slot) error 
 	return err
 }
 
-func (s *sharding) share(ctx context.Context, work Work, slot shard.Slot) (r shard.Record, err error) {
+func (s *sharding) share(ctx context.Context, work api.Work, slot shard.Slot) (r shard.Record, err error) {
 	if !slot.Valid() {
 		return r, shard.ErrNoKey
 	} else if s.tenure.Load() == 0 {
@@ -286,7 +286,7 @@ func (s *sharding) share(ctx context.Context, work Work, slot shard.Slot) (r sha
 	return r, s.self().Admit(slot, r)
 }
 
-func slotsOf(work Work) (shard.Tx, error) {
+func slotsOf(work api.Work) (shard.Tx, error) {
 	if w, ok := work.(shard.Work); ok {
 		return w.Slots(), nil
 	}
@@ -294,7 +294,7 @@ func slotsOf(work Work) (shard.Tx, error) {
 }
 
 // FenceCall is the fence for a call that has joined. If it fails, intact says whether the work can go on without the call.
-func (h *Host) FenceCall(ctx context.Context, call *OpenCall, work Work, slot shard.Slot) (intact bool, err error) {
+func (h *Host) FenceCall(ctx context.Context, call *OpenCall, work api.Work, slot shard.Slot) (intact bool, err error) {
 	s := h.p.sharding
 	if s == nil {
 		return true, nil
@@ -315,7 +315,7 @@ func (h *Host) FenceCall(ctx context.Context, call *OpenCall, work Work, slot sh
 
 // refence comes just before work is prepared. Joined calls may overlap, so the lock that one took may have gone
 // with another's savepoint. Every move leaves its name in the record, so one that is unchanged has been open throughout.
-func (s *sharding) refence(ctx context.Context, w *openWork, work func() (Work, error)) error {
+func (s *sharding) refence(ctx context.Context, w *openWork, work func() (api.Work, error)) error {
 	if s == nil {
 		return nil
 	}

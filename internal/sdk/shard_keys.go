@@ -28,7 +28,7 @@ const (
 )
 
 // keyClaims returns the names of a key's two claims. In a shard they begin alike, and so move together.
-func (h *Host) keyClaims(service, key string) (first, record ClaimKey) {
+func (h *Host) keyClaims(service, key string) (first, record api.ClaimKey) {
 	service = shard.Service(service)
 	if first, record = api.NewClaimKey('k', service, key), recordKey(service, key); h.p.sharding != nil {
 		copy(record[copy(record[:], first[:slotBytes]):], recordMark)
@@ -38,20 +38,20 @@ func (h *Host) keyClaims(service, key string) (first, record ClaimKey) {
 
 // recall returns the record of a key that was committed before the service had shards. The first shard keeps both
 // its claims until they expire. It needs no fence, since the slot's owner has said that the key is taken.
-func (h *Host) recall(ctx context.Context, work Work, service, key, client string) (kept []byte, found bool, err error) {
-	owner, found, err := h.store.Claim(ctx, work, api.NewClaimKey('k', service, key), nil)
+func (h *Host) recall(ctx context.Context, work api.Work, service, key, client string) (kept []byte, found bool, err error) {
+	owner, found, err := work.Claim(ctx, api.NewClaimKey('k', service, key), nil)
 	if !found {
 		return nil, false, err
 	} else if !h.maySee(client, owner) {
 		return nil, false, errAnothersKey
 	}
-	return h.store.Claim(ctx, work, recordKey(service, key), nil)
+	return work.Claim(ctx, recordKey(service, key), nil)
 }
 
 // movesWithSlot is true of both claims of every key, though not of those alone. Results stay with their parts, since
 // a record names the shards that have them.
 func movesWithSlot(claim shard.Row) bool {
-	return len(claim.Key) == len(ClaimKey{}) &&
+	return len(claim.Key) == len(api.ClaimKey{}) &&
 		(len(claim.Value) == 0 || string(claim.Value) == protocol.ShortIDPrefix || // which `keelwright upgrade-store` makes of an empty one
 			bytes.HasPrefix(claim.Value, []byte(ownedBy)) || bytes.HasPrefix(claim.Key[slotBytes:], []byte(recordMark)))
 }
@@ -62,7 +62,7 @@ func exportKeys(ctx context.Context, tx shard.Tx, slots shard.Range, cursor []by
 	if len(cursor) == 0 {
 		cursor = binary.BigEndian.AppendUint16(nil, uint16(slots.First-1)*width)
 	}
-	last := bytes.Repeat([]byte{0xff}, len(ClaimKey{}))
+	last := bytes.Repeat([]byte{0xff}, len(api.ClaimKey{}))
 	binary.BigEndian.PutUint16(last, uint16(slots.Last-1)*width+width-1)
 	if claims, err = tx.Claims(ctx, cursor, last); err != nil || len(claims) == 0 {
 		return nil, nil, err

@@ -25,19 +25,20 @@ func (h *Host) mindsShards(id protocol.ID) bool {
 }
 
 // shardList returns the list that a part is to keep, or nil if it keeps none.
-func (h *Host) shardList(req Request) ([]byte, error) {
-	if !h.mindsShards(req.Part.ID) {
+func (h *Host) shardList(req api.Request) ([]byte, error) {
+	id := protocol.IDFromBytes(req.Tx)
+	if !h.mindsShards(id) {
 		return nil, nil
 	}
 	service, own := shard.Split(req.Part.Service)
-	roster, _ := h.p.tag.Read(req.Part.ID, req.Roster)
+	roster, _ := h.p.tag.Read(id, req.Roster)
 	lowest := true
-	names := slices.DeleteFunc(roster.Services(req.Part.ID), func(name string) bool {
+	names := slices.DeleteFunc(roster.Services(id), func(name string) bool {
 		whole, n := shard.Split(name)
 		lowest = lowest && (whole != service || n >= own)
 		return whole != service
 	})
-	switch marked := req.Part.ID.SpansShards(); {
+	switch marked := id.SpansShards(); {
 	case marked && lowest:
 		return []byte(strings.Join(names, " ")), nil
 	case !marked && len(names) > 1:
@@ -46,14 +47,13 @@ func (h *Host) shardList(req Request) ([]byte, error) {
 	return nil, nil
 }
 
-func (h *Host) readShardList(ctx context.Context, work Work, service, id string) ([]byte, bool, error) {
-	return h.store.Claim(ctx, work, api.NewClaimKey('s', service, id), nil)
+func (h *Host) readShardList(ctx context.Context, work api.Work, service, id string) ([]byte, bool, error) {
+	return work.Claim(ctx, api.NewClaimKey('s', service, id), nil)
 }
 
-func (h *Host) keepShardList(ctx context.Context, work Work, part protocol.Part, list []byte) error {
+func (h *Host) keepShardList(ctx context.Context, work api.Work, part api.Part, list []byte) error {
 	if list == nil {
 		return nil
 	}
-	id := part.ID.Bytes()
-	return h.claimAnew(ctx, work, api.NewClaimKey('s', part.Service, string(id[:])), list)
+	return h.claimAnew(ctx, work, api.NewClaimKey('s', part.Service, string(part.Tx[:])), list)
 }

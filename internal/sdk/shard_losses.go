@@ -26,9 +26,8 @@ var errMovedAndLost = errors.New("it applied the part, but slots that it may hav
 // emptiedMark says that a slot has been emptied which the shard gave away in its first so many moves.
 func emptiedMark(moves uint32) protocol.Epoch { return identity.NamedMark("emptied slots", moves) }
 
-func stampKey(part protocol.Part) ClaimKey {
-	id := part.ID.Bytes()
-	return api.NewClaimKey('m', part.Service, string(id[:]))
+func stampKey(part api.Part) api.ClaimKey {
+	return api.NewClaimKey('m', part.Service, string(part.Tx[:]))
 }
 
 // noteEmptied takes a repair's news. A reminder counts only if the store has forgotten.
@@ -98,8 +97,8 @@ func (h *Host) checkKept(ctx context.Context, q *steps.Query) error {
 			return err
 		}
 	}
-	stamp, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
-		return h.store.Claim(ctx, work, stampKey(q.Part), nil)
+	stamp, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
+		return work.Claim(ctx, stampKey(publicPart(q.Part)), nil)
 	})
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ const (
 )
 
 // obey carries out an order within some work, and returns the step's result.
-func (h *Host) obey(ctx context.Context, w *openWork, work Work, client string, data []byte) ([]byte, error) {
+func (h *Host) obey(ctx context.Context, w *openWork, work api.Work, client string, data []byte) ([]byte, error) {
 	s := h.p.sharding
 	switch {
 	case s == nil:

@@ -147,7 +147,7 @@ func (u *unfencedParts) ended(ctx context.Context, p *Participant) error {
 	if u.listed && len(u.left) == 0 {
 		return nil
 	}
-	now, err := p.cfg.Store.Held(ctx)
+	now, err := p.held(ctx)
 	if err != nil {
 		return err
 	} else if u.listed {

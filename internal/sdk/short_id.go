@@ -16,8 +16,8 @@ func (h *Host) answerShort(q *steps.Query, short []byte) {
 	var err error
 	reply := steps.Reply{Found: q.Kind == steps.Fetch}
 	if reply.Found && h.store != nil {
-		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work Work) ([]byte, bool, error) {
-			value, found, err := h.store.Claim(ctx, work, api.NewClaimKey('r', q.Part.Service, string(short)), nil)
+		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
+			value, found, err := work.Claim(ctx, api.NewClaimKey('r', q.Part.Service, string(short)), nil)
 			return bytes.TrimPrefix(value, []byte(protocol.ShortIDPrefix)), found, err
 		})
 	}
