@@ -3,13 +3,13 @@ package keelwright
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -74,77 +74,15 @@ func (c *Client) firstTryAfterEscape(ctx context.Context, p *plan, escaped *Esca
 	return commit{}, &UnknownError{Err: escaped}
 }
 
-// A sending is a call over HTTP or gRPC that has yet to be answered. Once it is given up it is stray, and its try is
-// the last. So while another try is in prospect, such a call is given until the end of the lease.
-type sending struct {
-	service string
-	hurry   func()
-	ended   chan struct{}
-}
-
-func init() {
-	sdk.Sending = func(ctx context.Context, scope any, service string, hurry func()) (context.Context, func()) {
-		return scope.(*Scope).send(ctx, &sending{service, hurry, make(chan struct{})})
+// abortedBy returns the error of a try whose function returned err, or whose calls failed.
+func abortedBy(err error, failure *protocol.Why) error {
+	if step, ok := errors.AsType[*StepError](err); ok && (failure == nil || step.Is(ErrDeclined) && failure.Cause == protocol.Timeout) {
+		failure = api.WhyOf(step) // it may have had the others cancelled
+	} else if failure == nil {
+		failure = api.WhyNot(err)
 	}
-}
-
-func (s *Scope) send(ctx context.Context, call *sending) (_ context.Context, ended func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sending = append(s.sending, call)
-	patient, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	if s.closed { // since the ticket was signed
-		cancel(errScopeEnded)
+	if failure.Cause == protocol.Invalid {
+		return fmt.Errorf("%w: service %q: %s", ErrInvalid, failure.Service, printable.String(failure.Reason))
 	}
-	stop := func() {}
-	if deadline, ok := ctx.Deadline(); ok {
-		patient, stop = context.WithDeadline(patient, deadline)
-	}
-	unhook := context.AfterFunc(ctx, func() { // an errgroup cancels the other calls when one loses a lock conflict
-		if _, timed := ctx.Deadline(); !timed || ctx.Err() != context.DeadlineExceeded {
-			s.outwait(patient, call, func() {})
-			cancel(context.Cause(ctx))
-		}
-	})
-	return patient, func() {
-		s.mu.Lock()
-		s.sending = slices.DeleteFunc(s.sending, func(other *sending) bool { return other == call })
-		s.mu.Unlock()
-		close(call.ended)
-		unhook()
-		stop()
-		cancel(nil)
-	}
-}
-
-// outwait waits for a call to end, if the try has failed in a way that another may not.
-func (s *Scope) outwait(ctx context.Context, call *sending, first func()) {
-	s.mu.Lock()
-	why, leaseEnd := s.tally.Failure, s.firstAt.Add(Lease)
-	passing := s.tally.Conflict || why != nil && !slices.Contains([]protocol.Cause{protocol.Failed, protocol.Declined, protocol.Invalid}, why.Cause)
-	s.mu.Unlock()
-	if !passing {
-		return
-	}
-	first()
-	select {
-	case <-call.ended:
-	case <-ctx.Done():
-	case <-time.After(time.Until(leaseEnd)):
-	}
-}
-
-// settle notes the calls that the scope's code has left unanswered. No more can be sent.
-func (s *Scope) settle(ctx context.Context) {
-	s.mu.Lock()
-	open := slices.Clone(s.sending)
-	s.mu.Unlock()
-	for _, call := range open {
-		s.outwait(ctx, call, call.hurry)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.calling > 0 && len(s.sending) > 0 {
-		s.tally.NoteStray(steps.Stray{Service: s.sending[0].service})
-	}
+	return &AbortedError{Cause: Cause(failure.Cause), Service: failure.Service, Reason: failure.Reason, Err: err}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -38,17 +37,4 @@ func (c *Client) refuseIfPaused(ops []protocol.Op) error {
 		}
 	}
 	return nil
-}
-
-// checkPause fails the try if it is about to call a paused service. A handler's own calls go ahead, and are released
-// when the transaction is refused.
-func (s *Scope) checkPause(service string) error {
-	if s.client == nil || !s.client.conn.Paused(service) {
-		return nil
-	}
-	why := protocol.WhyPaused(service)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.tally.Fail(&why)
-	return api.NewStepError(&why)
 }

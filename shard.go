@@ -31,18 +31,6 @@ func Slot(key string) int { return int(shard.Of(key)) }
 // caller must give a key. Turn it on when one store is the limit. See journal/shards.md.
 func WithShards(generation uint64) Option { return func(o *options) { o.shardedSince = generation } }
 
-func init() {
-	sdk.ClientOf = func(client any) *sdk.Client { return &client.(*Client).conn }
-	sdk.ParticipantOf = func(service any) *sdk.Participant { return service.(*Service).participant }
-	sdk.RoutesOf = func(scope any) (*sdk.Routes, *sdk.Client) {
-		s := scope.(*Scope)
-		if s.client == nil {
-			return &s.call.host.Routes, nil
-		}
-		return &s.client.conn.Routes, &s.client.conn
-	}
-}
-
 func slotOf(key string) shard.Slot {
 	if key == "" {
 		return shard.None
@@ -60,19 +48,10 @@ func slotsOf(ops []Op) (slots []shard.Slot) {
 	return slots
 }
 
-// locate returns the name of the shard to ask.
-func (c *Client) locate(ctx context.Context, service string, slot shard.Slot) string {
-	if !slot.Valid() {
-		return service
-	}
-	service = shard.Service(service)
-	return shard.Name(service, c.conn.Locate(ctx, service, slot))
-}
-
 // place addresses operations to their shards.
 func (c *Client) place(ctx context.Context, ops []protocol.Op, slots []shard.Slot) {
 	for i, slot := range slots {
-		ops[i].Service = c.locate(ctx, ops[i].Service, slot)
+		ops[i].Service = c.conn.Routes.ShardOf(ctx, ops[i].Service, slot)
 	}
 }
 
@@ -87,7 +66,7 @@ func (c *Client) beginPlaced(ctx context.Context, ops []protocol.Op, slots []sha
 // locateKey finds the shard that keeps a plan's idempotency key. A service that is not known to have shards is not asked.
 func (c *Client) locateKey(ctx context.Context, p *plan) {
 	if p.keyed && c.conn.Routes.Has(shard.Service(p.keyService)) {
-		p.keyService = c.locate(ctx, p.keyService, sdk.KeySlot(p.keyService, p.key))
+		p.keyService = c.conn.Routes.ShardOf(ctx, p.keyService, sdk.KeySlot(p.keyService, p.key))
 	}
 }
 
@@ -103,13 +82,13 @@ func (c *Client) follow(ctx context.Context, p *plan, why protocol.Why) bool {
 	if ok && p.redirectedAt.IsZero() {
 		p.redirectedAt = time.Now()
 	}
-	return ok && c.conn.Follow(ctx, why.Service, redirect, p.redirectedAt)
+	return ok && c.conn.Routes.Follow(ctx, why.Service, redirect, p.redirectedAt)
 }
 
 // learn corrects the client's maps by a failure, and returns the redirect in it, if any.
 func (c *Client) learn(why protocol.Why) (redirect shard.Redirect, ok bool) {
 	if why.Cause == protocol.Unreachable {
-		c.conn.Unreachable(why.Service)
+		c.conn.Routes.Unreachable(why.Service)
 	} else if why.Cause == protocol.Abandoned && why.Reason != "" { // a commit has that cause too
 		if redirect, ok = shard.ParseRedirect(why.Reason); ok {
 			service, from := shard.Split(why.Service)

@@ -29,7 +29,7 @@ func (c *Client) askAllShards(ctx context.Context, r Result, questions []sdk.Que
 		is := func(name string) bool { return name == service }
 		names, err := c.shardsThatTookPart(ctx, r.ID, service, !slices.ContainsFunc(got.Silent, is))
 		for i := 0; i < len(names) && err == nil; i++ {
-			err = c.conn.CheckHeirs(ctx, protocol.IDFromBytes(r.ID), names[i])
+			err = c.conn.Routes.CheckHeirs(ctx, names[i], c.conn.WasToldCommitted(protocol.IDFromBytes(r.ID)))
 		}
 		if err == nil && slices.Equal(names, []string{service}) {
 			continue
@@ -53,7 +53,7 @@ func (c *Client) checkHeirs(ctx context.Context, id ID, name string, got *sdk.An
 	if slices.Contains(got.Silent, name) {
 		return
 	}
-	if err := c.conn.CheckHeirs(ctx, protocol.IDFromBytes(id), name); err != nil {
+	if err := c.conn.Routes.CheckHeirs(ctx, name, c.conn.WasToldCommitted(protocol.IDFromBytes(id))); err != nil {
 		got.Silent, got.Err = append(got.Silent, name), err
 	}
 }
@@ -101,7 +101,7 @@ func (c *Client) shardsThatTookPart(ctx context.Context, id ID, service string, 
 // laterShardWithPart returns the lowest shard after the first that has applied a part of a commit, if any has.
 func (c *Client) laterShardWithPart(ctx context.Context, id ID, service string) (string, error) {
 	for n, shards := 1, 1; ; n++ {
-		table, err := c.conn.ReadTable(ctx, shard.Name(service, n-1))
+		table, err := c.conn.Routes.ReadTable(ctx, shard.Name(service, n-1))
 		if err != nil {
 			return "", fmt.Errorf("asking %s for further shards: %w", shard.Name(service, n-1), err)
 		}

@@ -27,7 +27,7 @@ func newStepJob(h *sdk.Host, step sdk.Step) sdk.HostedJob { return &stepJob{Step
 
 // Value implements [context.Context].
 func (x *stepJob) Value(key any) any {
-	if key != (scopeKey{}) {
+	if key != (ContextKey{}) {
 		return x.Context.Value(key)
 	}
 	x.mu.Lock()
@@ -37,7 +37,7 @@ func (x *stepJob) Value(key any) any {
 		x.call.init(x.host, x.Entered, x.Service, x.Info)
 		x.call.work = x.work
 		if x.ended { // the handler has kept its context
-			x.call.scope.close(context.Background())
+			x.call.scope.Close(context.Background())
 		}
 	}
 	return &x.call.scope

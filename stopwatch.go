@@ -2,24 +2,20 @@ package keelwright
 
 import (
 	"cmp"
-	"errors"
-	"slices"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/sdk"
-	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // A stopwatch divides the time of one call of Run, Exec or Commit into stages, and has an acceptor told of each try,
 // for `keelwright why`.
 type stopwatch struct {
-	conn         *sdk.Client
+	conn         *sdk.Conn
 	began, lapAt time.Duration
 	try          protocol.Try
 	begun        bool
-	unanswered   string // see [callTimes]
+	unanswered   string // see [Scope.TakeTimes]
 }
 
 func (c *Client) newStopwatch(key string) stopwatch {
@@ -44,14 +40,8 @@ func (w *stopwatch) lap(stage protocol.TryStage) {
 
 // lapCalls follows the function of Run.
 func (w *stopwatch) lapCalls(s *Scope) {
-	s.mu.Lock()
-	calls := s.times
-	s.times = callTimes{} // a call that ends late must not change what is told
-	s.mu.Unlock()
-	if w.lapAt = w.conn.Now(); calls.open > 0 {
-		calls.any += w.lapAt - calls.openedAt
-	}
-	w.try.Services, w.try.Times, w.try.Stages[protocol.Calling], w.unanswered = calls.services, calls.each, calls.any, calls.unanswered
+	w.lapAt = w.conn.Now()
+	w.unanswered = s.TakeTimes(&w.try, w.lapAt)
 }
 
 // endTry takes a try's result.
@@ -80,54 +70,4 @@ func (w *stopwatch) endTry(id ID, err error) {
 	}
 	t.Took = w.conn.Now() - w.began
 	w.conn.NoteTry(t)
-}
-
-// callTimes is how long the calls of a try have taken. Its scope's lock guards it.
-type callTimes struct {
-	services []string
-	each     []time.Duration
-	any      time.Duration // for which at least one was open, which is less than their sum if they overlap
-
-	open       int
-	openedAt   time.Duration
-	unanswered string // the first service that a call over HTTP or gRPC did not reach, which the try's error does not name
-}
-
-func (t *callTimes) begin(now time.Duration) {
-	if t.open++; t.open == 1 {
-		t.openedAt = now
-	}
-}
-
-func (t *callTimes) end(service string, began, now time.Duration) {
-	if t.open--; t.open == 0 {
-		t.any += now - t.openedAt
-	}
-	if t.services == nil {
-		t.services, t.each = make([]string, 0, usualCalls), make([]time.Duration, 0, usualCalls)
-	}
-	if i := slices.Index(t.services, service); i >= 0 {
-		t.each[i] += now - began
-	} else if service != "" && len(service) <= protocol.MaxNameBytes && len(t.services) < protocol.MaxServices {
-		t.services, t.each = append(t.services, service), append(t.each, now-began)
-	}
-}
-
-// timeCall times a call that the function of Run makes over HTTP or gRPC. It is called with the lock held.
-func (s *Scope) timeCall() (done func(steps.Reply, error)) {
-	began := s.client.conn.Now()
-	s.times.begin(began)
-	return func(reply steps.Reply, err error) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		var service string
-		if failed, ok := errors.AsType[*api.CallError](err); ok {
-			service, s.times.unanswered = failed.Service, cmp.Or(s.times.unanswered, failed.Service)
-		} else if reply.Failure != nil {
-			service = reply.Failure.Service
-		} else if n := len(reply.Receipts); n > 0 { // a service adds its receipt after those of its own calls
-			service = reply.Receipts[n-1].Service
-		}
-		s.times.end(service, began, s.client.conn.Now())
-	}
 }

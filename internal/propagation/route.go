@@ -21,7 +21,7 @@ type Route struct {
 	scope   *keelwright.Scope
 	service string
 	slot    shard.Slot
-	client  *sdk.Client // nil without a slot, and in a handler
+	routes  *sdk.Routes // nil without a slot
 	owners  *shard.Map  // nil without a slot
 	shard   int
 	tries   int
@@ -31,12 +31,8 @@ type Route struct {
 func NewRoute(ctx context.Context, scope *keelwright.Scope, service string) *Route {
 	r := &Route{scope: scope, service: service, slot: shard.From(ctx)}
 	if r.slot.Valid() {
-		routes, client := sdk.RoutesOf(scope)
-		if client != nil {
-			client.Locate(ctx, service, r.slot)
-		}
-		r.client, r.owners = client, routes.Map(service)
-		r.shard = r.owners.Owner(r.slot)
+		r.routes = sdk.RoutesOf(scope)
+		r.owners, r.shard = r.routes.Map(service), r.routes.Locate(ctx, service, r.slot)
 	}
 	return r
 }
@@ -55,8 +51,8 @@ func (r *Route) Again(reply Reply) bool {
 	if r.tries++; reply.Receipts != "" || r.tries >= MaxTries {
 		return false
 	}
-	if reply.Refusal == "" && r.client != nil { // a shard that is down cannot say where its slots have gone
-		r.client.Unreachable(r.service)
+	if reply.Refusal == "" && r.routes != nil { // a shard that is down cannot say where its slots have gone
+		r.routes.Unreachable(r.service)
 	}
 	redirect, ok := reply.Refusal.redirect()
 	if !ok || r.owners == nil {

@@ -9,7 +9,7 @@ import (
 
 // The client has no runner, so a submission that waited for a turn would panic.
 func TestAFullClientRefusesWithoutWaitingForATurn(t *testing.T) {
-	c := new(Client)
+	c := new(Conn)
 	c.capacity.Store(client.MaxSubmissions)
 	c.submissions.Store(client.MaxSubmissions)
 	r, err := c.Submit(t.Context(), protocol.Submit{Ops: []protocol.Op{{Service: "yard"}}}, nil)

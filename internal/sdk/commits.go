@@ -34,5 +34,5 @@ func (r *recentCommits) has(id protocol.ID) bool {
 	return newer || older
 }
 
-// WasToldCommitted reports whether [Client.Submit] or [Client.Lookup] has lately returned a commit for the id.
-func (c *Client) WasToldCommitted(id protocol.ID) bool { return c.commits.has(id) }
+// WasToldCommitted reports whether [Conn.Submit] or [Conn.Lookup] has lately returned a commit for the id.
+func (c *Conn) WasToldCommitted(id protocol.ID) bool { return c.commits.has(id) }

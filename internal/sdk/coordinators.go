@@ -25,7 +25,7 @@ type coordinators struct {
 }
 
 // publish replaces the snapshot, in a turn.
-func (c *Client) publish(n *node.Node, open []protocol.Epoch) {
+func (c *Conn) publish(n *node.Node, open []protocol.Epoch) {
 	c.caller.SetEpochs(open)
 	candidates := make([]Candidate, len(open))
 	for i, epoch := range open {
@@ -41,7 +41,7 @@ func (c *Client) publish(n *node.Node, open []protocol.Epoch) {
 // frozenAfter is far longer than a running client goes without a turn, and than a session lasts in silence.
 const frozenAfter = 10 * time.Second
 
-func (c *Client) noteTurn() {
+func (c *Conn) noteTurn() {
 	now := time.Since(c.origin)
 	if now-time.Duration(c.turnedAt.Load()) > frozenAfter {
 		c.wokeAt.Store(int64(now))
@@ -51,7 +51,7 @@ func (c *Client) noteTurn() {
 
 // thawing returns how long the snapshot may still be from before a freeze of this process. Its epochs may have expired
 // since, and a new transaction in one of them would never be told its outcome.
-func (c *Client) thawing() time.Duration {
+func (c *Conn) thawing() time.Duration {
 	now := time.Since(c.origin)
 	if now-time.Duration(c.turnedAt.Load()) > frozenAfter {
 		return flow.OutageAfter
@@ -64,7 +64,7 @@ func (c *Client) thawing() time.Duration {
 
 // Choose returns the coordinator for a try of some work. If no acceptor is serving it waits for a while, and
 // then returns a refusal. A retry keeps out of the group to avoid, if it can.
-func (c *Client) Choose(ctx context.Context, retries uint8, avoid protocol.GroupID) (_ Candidate, refusal *client.Result) {
+func (c *Conn) Choose(ctx context.Context, retries uint8, avoid protocol.GroupID) (_ Candidate, refusal *client.Result) {
 	if wait := c.thawing(); wait > 0 { // long enough to find that the sessions have ended
 		select {
 		case <-time.After(wait):
@@ -93,7 +93,7 @@ func (c *Client) Choose(ctx context.Context, retries uint8, avoid protocol.Group
 }
 
 // ChooseRelay returns the acceptor that is to pass on a try's steps, unless [pickRelay] finds a better one for a service.
-func (c *Client) ChooseRelay() (relay protocol.AcceptorID) {
+func (c *Conn) ChooseRelay() (relay protocol.AcceptorID) {
 	if candidates := c.coordinators.Load().candidates; len(candidates) > 0 {
 		relay = pick(candidates).id()
 	}
@@ -101,7 +101,7 @@ func (c *Client) ChooseRelay() (relay protocol.AcceptorID) {
 }
 
 // HasOtherGroup reports whether a group other than the given one takes new transactions.
-func (c *Client) HasOtherGroup(group protocol.GroupID) bool {
+func (c *Conn) HasOtherGroup(group protocol.GroupID) bool {
 	return slices.ContainsFunc(c.coordinators.Load().candidates, func(x Candidate) bool { return x.group() != group })
 }
 

@@ -192,7 +192,7 @@ func TestAClientThatWasFrozenBeginsNothingInAnOldEpoch(t *testing.T) {
 	}{"a control": {0, true}, "before its first turn": {time.Hour, false}, "just after": {time.Hour, true}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c, old, fresh := &Client{origin: time.Now()}, candidatesOf(1)[:1], candidatesOf(1)[:1]
+				c, old, fresh := &Conn{origin: time.Now()}, candidatesOf(1)[:1], candidatesOf(1)[:1]
 				fresh[0].Epoch = protocol.Epoch{Series: old[0].Epoch.Series + 1}
 				c.coordinators.Store(&coordinators{candidates: old})
 				if time.Sleep(tc.frozen); tc.hasTurned {

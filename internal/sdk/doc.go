@@ -1,7 +1,7 @@
 // Package sdk runs the clients and the services that the root package hands out. The root package has
 // the types that users read and implement. This one has the goroutines, timers and queues behind them.
 //
-// A [Client] drives the protocol's client from a socket:
+// A [Conn] drives the protocol's client from a socket:
 //
 //	client.go         dialling, and one submission or lookup
 //	coordinators.go   which acceptor coordinates a new transaction

@@ -61,7 +61,7 @@ func (h *Host) begin(ctx context.Context, w *openWork, service string, info api.
 func newHost(p *Participant, s *Setup) *Host {
 	replica := protocol.Replica(randomTag())
 	h := &Host{
-		Services: s.profile.Identity.Services, Keyring: s.keyring, p: p, store: p.cfg.Work,
+		Services: s.Profile.Identity.Services, Keyring: s.Keyring, p: p, store: p.cfg.Work,
 		table: steps.NewTable(replica, steps.NewHolder[api.Work]), origin: time.Now(),
 	}
 	h.machine = steps.NewHost(p.machine, p.node, replica, h.handle)

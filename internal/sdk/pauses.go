@@ -2,10 +2,8 @@ package sdk
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -13,7 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
-// This is a client's and a service's side of package ops/pause.
+// This is a client's side of package ops/pause.
 
 const (
 	// A notice counts for so long, in case its acceptor dies. A refusal counts for a moment, in case no notice comes.
@@ -27,10 +25,10 @@ type pauses struct {
 	replaced chan struct{}
 }
 
-// A pauseListener is a client's machine, which also keeps [Client.pauses] up to date.
+// A pauseListener is a client's machine, which also keeps [Conn.pauses] up to date.
 type pauseListener struct {
 	*steps.Caller
-	client  *Client
+	client  *Conn
 	notices map[protocol.Peer]pauseNotice
 }
 
@@ -77,7 +75,7 @@ func (l pauseListener) note(from protocol.Peer, n protocol.PauseNotice, life tim
 }
 
 // Paused reports whether an operator has paused a service.
-func (c *Client) Paused(service string) bool {
+func (c *Conn) Paused(service string) bool {
 	p := c.pauses.Load()
 	if p == nil || p.until[shard.Service(service)] <= c.Now() {
 		return false
@@ -91,7 +89,7 @@ func (c *Client) Paused(service string) bool {
 }
 
 // OutwaitPause reports whether a service has been paused at any time since the given one, and is no longer. It waits for that.
-func (c *Client) OutwaitPause(ctx context.Context, since time.Time, service string) bool {
+func (c *Conn) OutwaitPause(ctx context.Context, since time.Time, service string) bool {
 	service = shard.Service(service)
 	for p := c.pauses.Load(); p != nil && p.until[service] > since.Sub(c.origin) && ctx.Err() == nil; p = c.pauses.Load() {
 		left := p.until[service] - c.Now()
@@ -107,36 +105,4 @@ func (c *Client) OutwaitPause(ctx context.Context, since time.Time, service stri
 		}
 	}
 	return false
-}
-
-// tellWhatIsHeld answers an operator with the id of one part that the store holds for a service, if it holds any.
-// The value ends with how many shards the service has at least, or with 0 if the store cannot say.
-func (h *Host) tellWhatIsHeld(route steps.Route) {
-	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
-	defer cancel()
-	var reply steps.Reply
-	err := h.p.guard(func() error {
-		held, err := h.p.held(ctx)
-		if i := slices.IndexFunc(held, func(p protocol.Part) bool { return p.Service == route.Service }); err == nil && i >= 0 {
-			id := held[i].ID.Bytes()
-			shards, _ := h.p.sharding.checkAtRest(ctx) // the part is objection enough
-			reply = steps.Reply{Found: true, Value: binary.AppendUvarint(id[:], uint64(shards))}
-		} else if err == nil { // a copy of the disk must have the last commits too
-			if err = h.p.cfg.Store.Sync(h.p.ctx); err != nil {
-				h.p.syncFailed(err)
-				return err
-			}
-			var shards int
-			shards, err = h.p.sharding.checkAtRest(ctx)
-			reply.Value = binary.AppendUvarint(nil, uint64(shards))
-		}
-		return err
-	})
-	if err == nil && h.p.failovers.counted.Load() {
-		err = h.p.failovers.vouch()
-	}
-	if err != nil {
-		reply.Failure = &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
-	}
-	h.respond(route, reply.Encode())
 }

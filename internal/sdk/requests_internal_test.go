@@ -11,7 +11,7 @@ import (
 
 func TestTriesThatWaitForALostGroupShutNoOthersOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Client{gate: steps.NewGate(), origin: time.Now()}
+		c := &Conn{gate: steps.NewGate(), origin: time.Now()}
 		fill := func() (waiting []func(committed, late bool)) {
 			for c.Admit(t.Context()) {
 				waiting = append(waiting, c.Stay())

@@ -34,4 +34,4 @@ func BackOff(took time.Duration, retries uint8) time.Duration {
 }
 
 // MayRetry reports whether work that has met a conflict after so many retries may have another.
-func (c *Client) MayRetry(retries uint8) bool { return c.Turns.Few() || c.Retries.Spend(retries) }
+func (c *Conn) MayRetry(retries uint8) bool { return c.Turns.Few() || c.Retries.Spend(retries) }

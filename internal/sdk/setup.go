@@ -15,11 +15,11 @@ import (
 
 // A Setup is what a client and a participant both start with: a profile, and a node that is not yet running.
 type Setup struct {
-	path    string // of the profile, if it was given so
-	profile *config.Profile
-	keyring *config.Keyring
-	logger  *slog.Logger
-	node    *node.Node
+	Path    string // of the profile, if it was given so
+	Profile *config.Profile
+	Keyring *config.Keyring
+	Logger  *slog.Logger
+	Node    *node.Node
 }
 
 // NewSetup loads the profile at a path, or else in some text, or else the one that the environment names.
@@ -47,5 +47,5 @@ func NewSetup(ctx context.Context, profilePath string, profileText []byte, logge
 		}
 		return latest.Acceptors, nil
 	}
-	return &Setup{path: profilePath, profile: p, keyring: keyring, logger: logger, node: n}, nil
+	return &Setup{Path: profilePath, Profile: p, Keyring: keyring, Logger: logger, Node: n}, nil
 }

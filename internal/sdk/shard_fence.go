@@ -18,8 +18,6 @@ import (
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
-const shardedVariable = "KEELWRIGHT_SHARDED"
-
 // neverSharded is that setting for a service whose second shard was started by mistake.
 const neverSharded = "never"
 
@@ -61,8 +59,8 @@ type sharedSlot struct {
 
 // newSharding returns nil for a service that is not a shard.
 func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
-	since, err := givenOrSet(cfg.ShardedSince, shardedVariable)
-	if os.Getenv(shardedVariable) == neverSharded {
+	since, err := givenOrSet(cfg.ShardedSince, shard.Variable)
+	if os.Getenv(shard.Variable) == neverSharded {
 		err = nil
 	}
 	if err != nil || since == 0 && !slices.ContainsFunc(names, func(name string) bool { return shard.Service(name) != name }) {
@@ -158,14 +156,14 @@ func (p *Participant) checkWhole(ctx context.Context) error {
 	}
 	isHolder := func(service string) bool { _, is := r.HolderIn(service); return is } // and not another service in the same store
 	if hadAny && lacksAny && slices.ContainsFunc(p.profile.Identity.Services, isHolder) {
-		return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the name and the %s that it had", api.ErrWrongStore, shardedVariable)
+		return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the name and the %s that it had", api.ErrWrongStore, shard.Variable)
 	}
 	return err
 }
 
 func (p *Participant) onSplit(secondShard string) {
 	p.stopForWrongStore(fmt.Errorf("%[1]w: %[2]q exists, so this store cannot be the whole service: start it with the %[3]s that the first shard had. "+
-		"If no slot has ever been moved, set %[3]s=%[4]s instead", api.ErrWrongStore, secondShard, shardedVariable, neverSharded))
+		"If no slot has ever been moved, set %[3]s=%[4]s instead", api.ErrWrongStore, secondShard, shard.Variable, neverSharded))
 }
 
 // undoSplit comes after the participant has stopped. If it was never admitted, its store need not become a shard.
@@ -208,9 +206,9 @@ var errStarting = fmt.Errorf("%w: the shard is still starting", api.ErrConflict)
 func (p *Participant) adviceOnShards(b protocol.Binding) string {
 	switch {
 	case p.sharding == nil && uint64(b.Store) == p.storeID.Load()^shardedMask:
-		return fmt.Sprintf("%q has shards: start this process with the same %s as its other replicas", b.Service, shardedVariable)
+		return fmt.Sprintf("%q has shards: start this process with the same %s as its other replicas", b.Service, shard.Variable)
 	case p.sharding != nil && uint64(b.Store) == p.storeID.Load():
-		return fmt.Sprintf("%q has no shards yet. To make this store the first, and stop every replica that is not told so, start it with %s=%d", b.Service, shardedVariable, b.Generation+1)
+		return fmt.Sprintf("%q has no shards yet. To make this store the first, and stop every replica that is not told so, start it with %s=%d", b.Service, shard.Variable, b.Generation+1)
 	}
 	return ""
 }

@@ -16,11 +16,6 @@ import (
 // An idempotency key's slot comes from the hash that names its first claim, and not from By. So it commits once
 // whatever each try is for, and the claims that a service had before it was sharded are in their slots already.
 
-// KeySlot returns the slot of an idempotency key.
-func KeySlot(service, key string) shard.Slot {
-	return shard.OfHash(api.NewClaimKey('k', shard.Service(service), key))
-}
-
 // recordMark follows the slot in the name of a record that a shard keeps, and tells it from a part's result.
 const (
 	recordMark = "record"

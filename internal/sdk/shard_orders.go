@@ -25,7 +25,7 @@ func (h *Host) obey(ctx context.Context, w *openWork, work api.Work, client stri
 	s := h.p.sharding
 	switch {
 	case s == nil:
-		return nil, api.Declined("the service has no shards: start it with " + shardedVariable + "=1")
+		return nil, api.Declined("the service has no shards: start it with " + shard.Variable + "=1")
 	case client != shard.Mover:
 		return nil, api.Declined("only the client named " + shard.Mover + " may move slots")
 	}

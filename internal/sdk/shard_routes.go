@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -21,8 +22,14 @@ const (
 	MovePoll = 10 * time.Millisecond
 )
 
-// Routes are a process's maps of the services that it calls by key. The zero value is ready.
-type Routes struct{ byService sync.Map }
+// Routes are a process's maps of the services that it calls by key. The zero value is ready, and learns only from
+// redirects, as a service's handlers must.
+type Routes struct {
+	// Request is how a client asks a shard for its table. It is set before any use.
+	Request func(context.Context, steps.Outgoing) (steps.Reply, error)
+
+	byService sync.Map
+}
 
 // A route is what a process knows of one service's shards.
 type route struct {
@@ -62,13 +69,13 @@ func (rs *Routes) Has(service string) bool {
 
 // Why a shard gives no table.
 var (
-	ErrNotSharded = errors.New("it is not a shard: start it with " + shardedVariable + "=1")
+	ErrNotSharded = errors.New("it is not a shard: start it with " + shard.Variable + "=1")
 	ErrNoShard    = errors.New("there is no such shard, or this client may not address it, or its release has no shards")
 )
 
 // ReadTable asks a shard about its slots.
-func (c *Client) ReadTable(ctx context.Context, name string) (*shard.Table, error) {
-	reply, err := c.Request(ctx, steps.Outgoing{Service: name, MaxWait: steps.Lease, Request: steps.Request{Kind: steps.Check, Slot: shard.Control}})
+func (rs *Routes) ReadTable(ctx context.Context, name string) (*shard.Table, error) {
+	reply, err := rs.Request(ctx, steps.Outgoing{Service: name, MaxWait: steps.Lease, Request: steps.Request{Kind: steps.Check, Slot: shard.Control}})
 	switch why := reply.Failure; {
 	case err != nil:
 		return nil, err
@@ -113,11 +120,11 @@ func (x *reading) wait(ctx context.Context) (*shard.Table, error) {
 }
 
 // read brings a route up to date with one shard.
-func (c *Client) read(r *route, service string, n int, maxAge time.Duration) *reading {
+func (rs *Routes) read(r *route, service string, n int, maxAge time.Duration) *reading {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.readings[n] = r.readings[n].renewed(maxAge, func() (*shard.Table, error) {
-		t, err := c.ReadTable(context.Background(), shard.Name(service, n))
+		t, err := rs.ReadTable(context.Background(), shard.Name(service, n))
 		if err == nil {
 			r.LearnTable(n, t)
 		}
@@ -127,14 +134,14 @@ func (c *Client) read(r *route, service string, n int, maxAge time.Duration) *re
 }
 
 // search asks every shard in turn, since one that is down cannot say where its slots have gone.
-func (c *Client) search(r *route, service string, maxAge time.Duration) *reading {
+func (rs *Routes) search(r *route, service string, maxAge time.Duration) *reading {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.search = r.search.renewed(maxAge, func() (_ *shard.Table, err error) {
 		ctx, cancel := context.WithTimeout(context.Background(), MaxMoveWait)
 		defer cancel()
 		for n := 0; n < shard.MaxShards && ctx.Err() == nil && (err != ErrNoShard || n == 1); n++ {
-			_, err = c.read(r, service, n, flow.OutageAfter).wait(ctx)
+			_, err = rs.read(r, service, n, flow.OutageAfter).wait(ctx)
 		}
 		return nil, nil
 	})
@@ -142,12 +149,12 @@ func (c *Client) search(r *route, service string, maxAge time.Duration) *reading
 }
 
 // Locate returns the shard that should have a slot. It waits only for a shard that this client has never asked.
-func (c *Client) Locate(ctx context.Context, service string, slot shard.Slot) int {
-	r := c.Routes.of(service)
+func (rs *Routes) Locate(ctx context.Context, service string, slot shard.Slot) int {
+	r := rs.of(service)
 	owner := r.Owner(slot)
-	for ; !r.asked[owner].Load() && ctx.Err() == nil; owner = r.Owner(slot) {
-		if _, err := c.read(r, service, owner, protocol.Never).wait(ctx); err != nil && err != ErrNotSharded {
-			_, _ = c.search(r, service, protocol.Never).wait(ctx) // a wrong shard redirects, so a failure costs only time
+	for ; rs.Request != nil && !r.asked[owner].Load() && ctx.Err() == nil; owner = r.Owner(slot) {
+		if _, err := rs.read(r, service, owner, protocol.Never).wait(ctx); err != nil && err != ErrNotSharded {
+			_, _ = rs.search(r, service, protocol.Never).wait(ctx) // a wrong shard redirects, so a failure costs only time
 		}
 		r.asked[owner].Store(true)
 	}
@@ -155,22 +162,22 @@ func (c *Client) Locate(ctx context.Context, service string, slot shard.Slot) in
 }
 
 // Unreachable takes note that a service did not answer. If it is a shard, its slots may have moved since we last heard.
-func (c *Client) Unreachable(name string) {
-	if service := shard.Service(name); c.Routes.Has(service) {
-		c.search(c.Routes.of(service), service, flow.OutageAfter)
+func (rs *Routes) Unreachable(name string) {
+	if service := shard.Service(name); rs.Request != nil && rs.Has(service) {
+		rs.search(rs.of(service), service, flow.OutageAfter)
 	}
 }
 
 // Follow takes a shard's redirect, waits until the slot is open somewhere, and reports whether to try again.
-func (c *Client) Follow(ctx context.Context, name string, redirect shard.Redirect, since time.Time) bool {
+func (rs *Routes) Follow(ctx context.Context, name string, redirect shard.Redirect, since time.Time) bool {
 	ctx, cancel := context.WithDeadline(ctx, since.Add(MaxMoveWait))
 	defer cancel()
 	service, from := shard.Split(name)
-	r := c.Routes.of(service)
+	r := rs.of(service)
 	r.Learn(from, redirect)
 	for pause := MovePoll; ; pause = max(MovePoll, time.Since(since)/8) {
 		owner := r.Owner(redirect.Slot)
-		t, err := c.read(r, service, owner, pause).wait(ctx)
+		t, err := rs.read(r, service, owner, pause).wait(ctx)
 		if err != nil || t.Entries[redirect.Slot].Phase == shard.Open || t.Entries[redirect.Slot].Doubt {
 			return ctx.Err() == nil // if the shard cannot serve, the next try says why
 		}
@@ -182,15 +189,16 @@ func (c *Client) Follow(ctx context.Context, name string, redirect shard.Redirec
 	}
 }
 
-// The root package sets these, which show the product's other packages what its public types keep to themselves.
-var (
-	// ClientOf takes a *keelwright.Client.
-	ClientOf func(client any) *Client
-	// RoutesOf takes a *keelwright.Scope. The client is nil in a handler, which learns only from redirects.
-	RoutesOf func(scope any) (*Routes, *Client)
-)
+// ShardOf returns the name of the shard to ask.
+func (rs *Routes) ShardOf(ctx context.Context, service string, slot shard.Slot) string {
+	if !slot.Valid() {
+		return service
+	}
+	service = shard.Service(service)
+	return shard.Name(service, rs.Locate(ctx, service, slot))
+}
 
-// Sending is set by the root package, and takes a *keelwright.Scope. It notes that a call which has its ticket is about to
-// leave the process. It returns the context in which to send it, and what to call once the scope has been told its end.
-// The scope calls hurry if it wants the call's end, and its code is no longer waiting for that.
-var Sending func(ctx context.Context, scope any, service string, hurry func()) (_ context.Context, ended func())
+// KeySlot returns the slot of an idempotency key.
+func KeySlot(service, key string) shard.Slot {
+	return shard.OfHash(api.NewClaimKey('k', shard.Service(service), key))
+}

@@ -66,9 +66,6 @@ func (p *Participant) keepSlots(ctx context.Context) {
 // isKept reports whether the participant may say that it is ready, and so that other writers may use a restored store.
 func (s *sharding) isKept() bool { return s == nil || s.kept.Load() }
 
-// ParticipantOf is set by the root package, and takes one of its services.
-var ParticipantOf func(service any) *Participant
-
 // newShardWait is how long a statement waits for a new shard's guard.
 const newShardWait = 10 * time.Second
 

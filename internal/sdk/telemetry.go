@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,15 +12,11 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// This file sends [protocol.Telemetry]. A report leaves in a turn that is being taken anyway, so only a quiet client
-// wakes for one, and a service that is well sends none.
+// This file sends a client's [protocol.Telemetry]. A report leaves in a turn that is being taken anyway, so only
+// a quiet client wakes for one.
 
-const (
-	// maxUntoldTries bounds what a client keeps while no acceptor has room for a report.
-	maxUntoldTries = 1024
-	// A part that is younger than unappliedAfter is most likely just being applied.
-	unappliedAfter = 250 * time.Millisecond
-)
+// maxUntoldTries bounds what a client keeps while no acceptor has room for a report.
+const maxUntoldTries = 1024
 
 // untoldTries is what a client has yet to report.
 type untoldTries struct {
@@ -35,7 +30,7 @@ type untoldTries struct {
 }
 
 // NoteTry has an acceptor told of a try, whose slices must not change afterwards.
-func (c *Client) NoteTry(t *protocol.Try) {
+func (c *Conn) NoteTry(t *protocol.Try) {
 	u := &c.untold
 	u.mu.Lock()
 	if t.ID == (protocol.ID{}) {
@@ -52,12 +47,12 @@ func (c *Client) NoteTry(t *protocol.Try) {
 }
 
 // NoteNoRoom counts a try that was refused for lack of room before it had done anything.
-func (c *Client) NoteNoRoom() {
+func (c *Conn) NoteNoRoom() {
 	c.untold.noRoom.Add(1)
 	c.tellSoon()
 }
 
-func (c *Client) tellSoon() {
+func (c *Conn) tellSoon() {
 	if u := &c.untold; !u.timed.Load() && c.runner != nil && !u.timed.Swap(true) {
 		time.AfterFunc(api.TelemetryInterval, func() {
 			u.timed.Store(false)
@@ -81,7 +76,7 @@ func (u *untoldTries) count(why protocol.Why, n uint64) {
 }
 
 // tellTries is called in each turn.
-func (c *Client) tellTries(now protocol.Time) {
+func (c *Conn) tellTries(now protocol.Time) {
 	u := &c.untold
 	if !u.due.Load() {
 		return
@@ -107,55 +102,4 @@ func (c *Client) tellTries(now protocol.Time) {
 		u.failures = nil
 	}
 	u.tries = slices.Delete(u.tries, 0, len(u.tries))
-}
-
-// storeTrouble is what a service reports. It is touched only in the runner's turns.
-type storeTrouble struct {
-	due         protocol.Time
-	told        bool                     // the last report was not empty
-	reviewError error                    // of the last look at what the store holds
-	partErrors  map[protocol.Part]string // of the last try to apply each part
-}
-
-func (t *storeTrouble) noteFinished(part protocol.Part, err error) {
-	if err == nil {
-		return
-	}
-	if t.partErrors == nil {
-		t.partErrors = map[protocol.Part]string{}
-	}
-	t.partErrors[part] = err.Error()
-}
-
-// tellTrouble is called in each turn. Reviews of the store and the timers of its parts see to it that there are turns.
-func (p *Participant) tellTrouble(now protocol.Time) {
-	t := &p.trouble
-	if now < t.due {
-		return
-	}
-	t.due = now + api.TelemetryInterval/2
-	parts := p.machine.Unapplied(now)
-	held := map[protocol.Part]bool{}
-	for i := range parts {
-		held[parts[i].Part], parts[i].Error = true, t.partErrors[parts[i].Part]
-	}
-	maps.DeleteFunc(t.partErrors, func(part protocol.Part, _ string) bool { return !held[part] })
-	young := unappliedAfter
-	if slices.ContainsFunc(p.host.machine.Audience, p.node.Swamped) {
-		young = drainTimeout // or every service would report every part, and take the CPU that those wait for
-	}
-	parts = slices.DeleteFunc(parts, func(u protocol.Unapplied) bool { return u.Age < young })
-
-	report := protocol.Telemetry{Unapplied: parts[:min(len(parts), protocol.MaxUnappliedTold)], UnappliedTotal: uint32(len(parts))}
-	if t.reviewError != nil {
-		report.StoreError = t.reviewError.Error()
-	}
-	troubled := len(parts) > 0 || t.reviewError != nil
-	if troubled || t.told {
-		m := api.TelemetryMessage(report)
-		for _, to := range p.host.machine.Audience {
-			p.node.Send(to, m)
-		}
-	}
-	t.told = troubled
 }

@@ -51,7 +51,7 @@ func (m *Mover) Survey(ctx context.Context, shards int) (s shard.Survey, errs []
 		var asking sync.WaitGroup
 		for n := from; n < shards; n++ {
 			asking.Go(func() {
-				if s[n], errs[n] = sdk.ClientOf(m.Client).ReadTable(ctx, m.name(n)); errs[n] != nil {
+				if s[n], errs[n] = sdk.ClientOf(m.Client).Routes.ReadTable(ctx, m.name(n)); errs[n] != nil {
 					errs[n] = fmt.Errorf("%s: %w", m.name(n), errs[n])
 				}
 			})
@@ -68,7 +68,7 @@ func (m *Mover) Survey(ctx context.Context, shards int) (s shard.Survey, errs []
 
 // Exists reports false only if the acceptors know of no such shard.
 func (m *Mover) Exists(ctx context.Context, n int) bool {
-	_, err := sdk.ClientOf(m.Client).ReadTable(ctx, m.name(n))
+	_, err := sdk.ClientOf(m.Client).Routes.ReadTable(ctx, m.name(n))
 	return err != sdk.ErrNoShard
 }
 
