@@ -1,6 +1,181 @@
 package keelwright
 
-import "github.com/keelwright/keelwright/internal/api"
+import (
+	"context"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/client"
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/scope"
+	"github.com/keelwright/keelwright/internal/setup"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// A Client submits transactions. It is safe for concurrent use, and one is enough for a process.
+type Client client.Client
+
+func (c *Client) engine() *client.Client { return (*client.Client)(c) }
+
+// Dial connects to the cluster that a client's profile describes, and returns once it can take
+// transactions. The client then stays connected by itself, whatever becomes of ctx. An admin's
+// profile will do for [Client.Lookup] alone.
+//
+// If the path is empty, the profile comes from [WithProfile] or from the environment.
+func Dial(ctx context.Context, profilePath string, opts ...Option) (*Client, error) {
+	o := newOptions(opts)
+	s, err := setup.New(ctx, profilePath, o.profile, o.logger, pki.RoleClient, pki.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.Dial(ctx, s, o.trace)
+	return (*Client)(c), err
+}
+
+// Close disconnects. A call that has a key, or may have submitted its transaction, then returns [ErrUnknown].
+// Any other has applied nothing, and returns [ErrInvalid] or the failure of its try.
+func (c *Client) Close() error { return c.engine().Close() }
+
+// Commit begins a transaction, submits it and returns its id, with the errors of [Client.Submit].
+// When it was aborted or refused for a passing reason, such as a lock conflict, Commit tries the
+// same work a few more times, each as a new transaction. It never does so after [ErrUnknown].
+func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
+	return c.engine().Commit(ctx, ops...)
+}
+
+// Exec is like [Client.Commit], but returns each service's result, and takes options. The services keep
+// the results as [WithKeyRetention] says, which costs each of them a row.
+func (c *Client) Exec(ctx context.Context, ops []Op, opts ...TxOption) (Result, error) {
+	return c.engine().Exec(ctx, ops, opts...)
+}
+
+// Run calls f, and commits all that the services do for it, or none of it. Through its context, f makes
+// calls with [Step], or with a client that carries the transaction over HTTP or gRPC. It must return
+// within [Lease] of its first call.
+//
+// If f returns an error, every service discards its work, and Run returns an [AbortedError] that wraps
+// that error. Otherwise Run has the errors of [Client.Commit]. Like Commit it tries again after a
+// conflict or an operator's pause, by calling f again, so f must have no effects outside the transaction.
+// It never does so after a joined call that got no receipt. If a server answered that call, the error is an [EscapedError].
+//
+// In a process that has a server with Keelwright's middleware, ctx must come from the request that Run is for, or
+// from [Outside] if there is none. That is how a stray use of the request's context in f is refused.
+func (c *Client) Run(ctx context.Context, f func(ctx context.Context) error, opts ...TxOption) (Result, error) {
+	return c.engine().Run(ctx, f, opts...)
+}
+
+// Begin makes a transaction and gives it its id, without sending anything. It should be
+// submitted within 15 seconds; later, or once an acceptor has restarted, it may be refused or aborted.
+// Begin itself returns [ErrRefused] while no acceptor serves, or earlier transactions that were saved wait for room.
+func (c *Client) Begin(ctx context.Context, ops ...Op) (*Transaction, error) {
+	t, err := c.engine().Begin(ctx, ops...)
+	return (*Transaction)(t), err
+}
+
+// BeginWithResults is like [Client.Begin], for a transaction whose services keep their results. Once it
+// has been submitted, from anywhere and however often, [Client.Await] returns them.
+func (c *Client) BeginWithResults(ctx context.Context, ops ...Op) (*Transaction, error) {
+	t, err := c.engine().BeginWithResults(ctx, ops...)
+	return (*Transaction)(t), err
+}
+
+// Submit sends a transaction and waits for its outcome. It returns nil if it committed, and
+// otherwise an error that matches one of [ErrAborted], [ErrRefused], [ErrInvalid] and [ErrUnknown].
+// Submitting a transaction again is always safe. The context must not be that of another transaction's
+// function or handler.
+//
+// If ctx has an OpenTelemetry span, each service's [Store.Prepare] gets it as a remote parent.
+func (c *Client) Submit(ctx context.Context, t *Transaction) error {
+	return c.engine().Submit(ctx, t.engine())
+}
+
+// Lookup returns a transaction's outcome: [Committed], [Aborted], or [Expired] once the cluster's
+// retention has passed. If ctx ends first, it returns [Unknown] and an [UnknownError].
+//
+// It waits for a transaction that is under way. One that nobody is driving, which includes one
+// not yet submitted, it settles for good, usually as aborted.
+//
+// It also returns [Unknown], within five seconds, if the answer would take a first service that the acceptors do not know.
+// That is so of the zero ID, which names no transaction. See [UnknownError] for what to do if an error has that ID.
+func (c *Client) Lookup(ctx context.Context, id ID) (Outcome, error) {
+	return c.engine().Lookup(ctx, id)
+}
+
+// Await waits for a transaction's outcome, as [Client.Lookup] does, unless this client has lately been
+// told that it committed. If it has committed, Await also waits
+// until the given services of it have applied their parts, and returns the results that they keep: those
+// of [Client.Exec] and [Client.BeginWithResults]. Such a transaction has a value for every service, even if
+// it is empty. If one is gone, or a service no longer knows of its part, the error is an [UnappliedError] that matches [ErrExpired].
+//
+// A service's name stands for all its shards that took part. That of a later shard, such as "billing.shard-1", stands for that one alone.
+func (c *Client) Await(ctx context.Context, id ID, services ...string) (Result, error) {
+	return c.engine().Await(ctx, id, services...)
+}
+
+// A Transaction is a set of operations with an [ID], made by [Client.Begin]. Submitting it any
+// number of times, from any number of places, applies it at most once.
+type Transaction client.Transaction
+
+func (t *Transaction) engine() *client.Transaction { return (*client.Transaction)(t) }
+
+// ID returns the transaction's id.
+func (t *Transaction) ID() ID { return t.engine().ID() }
+
+// Ops returns the transaction's operations. Their payloads must not be changed. Those of
+// [Client.Run] have none, since the work was sent before. One for a service with shards names its shard.
+func (t *Transaction) Ops() []Op { return t.engine().Ops() }
+
+// MarshalBinary encodes the transaction, so that it can be saved before it is submitted and
+// submitted again after a crash. From then on a copy may be anywhere, so it is never refused. It waits
+// while the cluster is busy, and is aborted for any other cause of a refusal.
+func (t *Transaction) MarshalBinary() ([]byte, error) { return t.engine().MarshalBinary() }
+
+// UnmarshalBinary is the inverse of [Transaction.MarshalBinary].
+func (t *Transaction) UnmarshalBinary(data []byte) error { return t.engine().UnmarshalBinary(data) }
+
+// Step has a service run its handler on a payload, within the transaction of [Client.Run] whose context
+// this is, and returns the handler's result. The service runs it once, however many packets are lost.
+// Steps may be made from several goroutines at once, and a service may be called more than once. If it has shards, see [By].
+//
+// If a step fails the try cannot commit, and the function should return the error. There is one
+// exception: when a service's only step so far is declined, the function may go on without it.
+func Step(ctx context.Context, service string, payload []byte) ([]byte, error) {
+	return scope.Step(ctx, service, payload)
+}
+
+// SetResult adds a value of the caller's own to the [Result] of the [Client.Run] whose context this
+// is. With a [Key], a later try gets it back. It replaces any value of the same name, or a step's if
+// the name is a service's.
+func SetResult(ctx context.Context, name string, value []byte) error {
+	return scope.SetResult(ctx, name, value)
+}
+
+// ClientName returns the name of the credential of the client whose transaction a handler is working
+// for. It is empty outside a transaction, and for one of [Client.Commit] or [Client.Begin], whose
+// messages do not carry it.
+func ClientName(ctx context.Context) string { return scope.ClientName(ctx) }
+
+// Outside returns a context that is in no transaction, whatever ctx was in. Its statements and calls commit by
+// themselves, and no abort undoes them. It keeps the deadline and the other values of ctx.
+//
+// The databases from OpenDB, and the clients of kwhttp and kwgrpc, refuse a context that says nothing either way,
+// such as [context.Background]. So use Outside for migrations, background work, and the statements of middleware.
+// The context of an ordinary request needs none, if its server has Keelwright's middleware.
+func Outside(ctx context.Context) context.Context { return scope.Outside(ctx) }
+
+// MayDoNothing lets the joined handler whose context this is answer with success, though it makes no statement
+// and no further call. Without it such a call fails, since its work has most likely gone to a database or a client
+// that Keelwright does not know. Outside a joined handler it does nothing.
+func MayDoNothing(ctx context.Context) { scope.MayDoNothing(ctx) }
+
+// By returns a context whose steps and joined calls go to the shard that has a key, such as a customer's number.
+// [Op.By] does the same for an operation. A service without shards has every key, so callers can give theirs
+// before it is split. An empty key is none. Outside a transaction, a call with a key is refused.
+// docs/guides/shards.md has the rest.
+func By(ctx context.Context, key string) context.Context { return shard.With(ctx, client.SlotOf(key)) }
+
+// Slot returns a key's slot, from 1 to 1,024: one more than the first ten bits of its SHA-256 hash.
+// Shards own whole slots, so keys with the same slot are always in one store.
+func Slot(key string) int { return int(shard.Of(key)) }
 
 // An Op is one service's share of a transaction: the name of a Service, a Payload, and By, which chooses the shard if
 // the service has any. The payload means whatever the client and that service agree. It passes through one acceptor's

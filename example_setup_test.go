@@ -16,7 +16,7 @@ import (
 	"github.com/keelwright/keelwright/store/embedded"
 )
 
-// The examples run against real acceptor processes. The SDK's other tests that do so are in internal/sdk.
+// The examples run against real acceptor processes. The SDK's other tests that do so are in internal/apitest.
 var (
 	cleanups []func() error
 

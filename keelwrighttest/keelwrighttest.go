@@ -22,7 +22,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/ops/provision"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/server"
 )
 
@@ -83,7 +83,7 @@ func (c *Cluster) Dial(profile string, opts ...keelwright.Option) *keelwright.Cl
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitLimit)
 	defer cancel()
-	client, err := keelwright.Dial(sdk.MarkTestClient(ctx), profile, append([]keelwright.Option{keelwright.WithLogger(c.logger)}, opts...)...)
+	client, err := keelwright.Dial(scope.MarkTestClient(ctx), profile, append([]keelwright.Option{keelwright.WithLogger(c.logger)}, opts...)...)
 	c.check(err)
 	c.t.Cleanup(func() { c.report(client.Close()) })
 	return client

@@ -13,7 +13,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/service"
 )
 
 // A checkedStore is a [Store] that stays on the same data. A service can restart without its volume, or on a backup, while its
@@ -40,7 +40,7 @@ func newCheckedStore(address string) (*checkedStore, error) {
 
 // Identity implements [keelwright.Store].
 func (s *checkedStore) Identity(ctx context.Context, fresh uint64) (uint64, error) {
-	sdk.CountSomeFailovers(ctx, s.restarts.Load)
+	service.CountSomeFailovers(ctx, s.restarts.Load)
 	identity, err := s.Store.Identity(ctx, fresh)
 	s.identity.CompareAndSwap(0, identity)
 	return identity, err

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/scope"
 )
 
 // A Boundary follows one request that carries a ticket. Only the one function that is given to [Boundary.Join]
@@ -38,7 +38,7 @@ type boundaryKey struct{}
 func Expect(ctx context.Context, refusal error) (context.Context, *Boundary) {
 	b := new(Boundary)
 	ctx = context.WithValue(keelwright.Outside(ctx), boundaryKey{}, b)
-	return sdk.MarkUnjoined(ctx, func() error { return b.fail(refusal) }), b
+	return scope.MarkUnjoined(ctx, func() error { return b.fail(refusal) }), b
 }
 
 // BoundaryOf returns the boundary of a context's request, or nil if that carries no ticket.
@@ -103,7 +103,7 @@ func (b *Boundary) Serve(request context.Context, call *keelwright.Call, send fu
 		r, _ := call.End(cmp.Or(b.close(answer), request.Err())) // the receipts carry any error to the caller
 		send(base64.RawURLEncoding.EncodeToString(r))
 	}()
-	answer = serve(sdk.WithClientName(request, call.Client()))
+	answer = serve(scope.WithClientName(request, call.Client()))
 }
 
 // close returns why the call's work does not count, or nil if it does. Nothing can join afterwards.

@@ -8,8 +8,9 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/routes"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -18,20 +19,20 @@ const ShardHeader = "keelwright-shard"
 
 // A Route is one call's search for the process that can take it. One that refuses runs nothing, so the same ticket is sent again.
 type Route struct {
-	scope   *keelwright.Scope
+	caller  *keelwright.Scope
 	service string
 	slot    shard.Slot
-	routes  *sdk.Routes // nil without a slot
-	owners  *shard.Map  // nil without a slot
+	routes  *routes.Routes // nil without a slot
+	owners  *shard.Map     // likewise
 	shard   int
 	tries   int
 }
 
 // NewRoute begins the search. The context has the key of [keelwright.By], if any.
-func NewRoute(ctx context.Context, scope *keelwright.Scope, service string) *Route {
-	r := &Route{scope: scope, service: service, slot: shard.From(ctx)}
+func NewRoute(ctx context.Context, caller *keelwright.Scope, service string) *Route {
+	r := &Route{caller: caller, service: service, slot: shard.From(ctx)}
 	if r.slot.Valid() {
-		r.routes = sdk.RoutesOf(scope)
+		r.routes = (*scope.Scope)(caller).Routes()
 		r.owners, r.shard = r.routes.Map(service), r.routes.Locate(ctx, service, r.slot)
 	}
 	return r
@@ -40,7 +41,7 @@ func NewRoute(ctx context.Context, scope *keelwright.Scope, service string) *Rou
 // SetHeaders gives the next try its headers.
 func (r *Route) SetHeaders(ticket string, set func(name, value string)) {
 	set(TicketHeader, ticket)
-	set(WorkHeader, Work(r.scope))
+	set(WorkHeader, Work(r.caller))
 	if r.owners != nil {
 		set(ShardHeader, strconv.Itoa(r.shard))
 	}
@@ -89,7 +90,7 @@ var errKeyOutside = fmt.Errorf("%w: nothing was sent, since only a call in a tra
 // CheckOrdinary returns an error unless a call with this context may be sent as it is. One with a key would reach
 // the first shard, which would find none of its rows and answer as if there were none.
 func CheckOrdinary(ctx context.Context) error {
-	if err := sdk.CheckOutside(ctx); err != nil || !shard.From(ctx).Valid() {
+	if err := scope.CheckOutside(ctx); err != nil || !shard.From(ctx).Valid() {
 		return err
 	}
 	return errKeyOutside

@@ -7,7 +7,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/service"
 )
 
 // The store's identity is a row of a service whose name no real one can have.
@@ -15,9 +15,9 @@ const identityService, identityKey = "\x00store", "identity"
 
 // Identity implements [keelwright.Store].
 func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
-	sdk.OwnData(ctx)
-	sdk.OfferVetoes(ctx, db.vetoes)
-	sdk.FollowVerdicts(ctx, verdicts{db})
+	service.OwnData(ctx)
+	service.OfferVetoes(ctx, db.vetoes)
+	service.FollowVerdicts(ctx, verdicts{db})
 	value, err := db.Get(identityService, identityKey)
 	if value == nil && err == nil {
 		err = db.Update(ctx, identityService, func(tx *Tx) (err error) {
@@ -37,22 +37,22 @@ func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 	return binary.BigEndian.Uint64(value), nil
 }
 
-func (v verdicts) ServedBy(services []string, by *sdk.Recorder) { v.db.ServedBy(services, by) }
+func (v verdicts) ServedBy(services []string, by *service.Recorder) { v.db.ServedBy(services, by) }
 
 // ServedBy is for [keelwright.Start].
-func (db *DB) ServedBy(services []string, by *sdk.Recorder) {
+func (db *DB) ServedBy(services []string, by *service.Recorder) {
 	for _, name := range services {
 		db.recorders.Store(protocol.WholeService(name), by)
 	}
 }
 
 // putOnRecord follows an update.
-func (db *DB) putOnRecord(ctx context.Context, service string) error {
-	by, served := db.recorders.Load(protocol.WholeService(service))
+func (db *DB) putOnRecord(ctx context.Context, name string) error {
+	by, served := db.recorders.Load(protocol.WholeService(name))
 	if !served {
 		return nil
 	}
-	if err := by.(*sdk.Recorder).Record(ctx); err != nil {
+	if err := by.(*service.Recorder).Record(ctx); err != nil {
 		return fmt.Errorf("%w: the update is in this store, so do not repeat it, but the acceptors have yet to hear of it, "+
 			"and would serve a backup that lacks it: %w", keelwright.ErrUnknown, err)
 	}

@@ -55,7 +55,7 @@ func noteSeries(name string) uint64 { return uint64(identity.NamedMark("the ledg
 
 func serviceTag(name string) uint32 { return crc32.ChecksumIEEE([]byte("[" + name + "]")) }
 
-// verdicts implements [sdk.Verdicts].
+// verdicts implements [service.Verdicts].
 type verdicts struct{ db *DB }
 
 func (v verdicts) LacksNothing(services []string) {

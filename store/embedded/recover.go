@@ -34,7 +34,7 @@ func (db *DB) Recover(_ context.Context, part keelwright.Part, raise keelwright.
 	return keelwright.Record{State: state}, nil
 }
 
-// vetoes implements [sdk.Vetoes]. The next mark syncs it.
+// vetoes implements [service.Vetoes]. The next mark syncs it.
 func (db *DB) vetoes(ctx context.Context, tx [protocol.IDBytes]byte, service string, add bool) (bool, error) {
 	part := keelwright.Part{Tx: tx, Service: service}
 	if add {

@@ -16,8 +16,8 @@ const (
 	log      = "internal/storage/wal"
 	store    = "store/embedded"
 	steps    = "internal/steps"
-	api      = "."
-	sdk      = "internal/sdk"
+	client   = "internal/client"
+	service  = "internal/service"
 )
 
 var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs)

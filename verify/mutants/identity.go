@@ -201,7 +201,7 @@ var identityBugs = []bug{
 		{protocol, "ClusterTag(saved[n:]) != t", "false"},
 	}},
 	{"found-part-aborted-unread", "A part that was found in the store is aborted before its tag has been read.", []edit{
-		{sdk, "return p.abortFound(j.ctx, j.request.Part)", "break"},
+		{service, "return p.abortFound(j.ctx, j.part)", "break"},
 	}},
 	{"old-cluster-still-ours", "A store that has moved still accepts the cluster that it left.", []edit{
 		{protocol, "t.Ours > 0 && t.Ours >= t.Joined", "t.Ours > 0"},

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
@@ -15,9 +14,6 @@ func (b bug) apply(root string) (map[string]string, error) {
 	changed := map[string]string{}
 	for _, e := range b.edits {
 		paths, err := sources(filepath.Join(root, e.pkg))
-		if e.pkg == api { // everything else is below it
-			paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Dir(path) != root })
-		}
 		if err != nil {
 			return nil, err
 		}

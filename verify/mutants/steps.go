@@ -26,14 +26,14 @@ var stepsBugs = []bug{
 		{protocol, "results.Values[i] = m.Result", "results.Values[0] = m.Result"},
 	}},
 	{"writes-not-awaited", "A service says that it has applied a part that it still holds.", []edit{
-		{sdk, "delete(parts, part)", "_ = part"},
-		{sdk, "return h.p.cfg.Store.Confirm(ctx, q.Part)", "return ctx.Err()"},
+		{service, "delete(parts, part)", "_ = part"},
+		{service, "return h.p.cfg.Store.Confirm(ctx, publicPart(q.Part))", "return ctx.Err()"},
 	}},
 	{"first-try-forgotten", "A try that fails does not ask whether its key has committed.", []edit{
-		{api, "err != nil && p.keyed && ", "false && "},
+		{client, "err != nil && p.keyed && ", "false && "},
 	}},
 	{"result-of-a-second-run", "A repeated prepare sends the result of a run that was discarded.", []edit{
-		{sdk, "return \"\", h.unlessRepeated(ctx, req.Part, err)", "return hasResult + \"another\", h.unlessRepeated(ctx, req.Part, err)"},
+		{service, "return \"\", h.unlessRepeated(ctx, req.Part, err)", "return hasResult + \"another\", h.unlessRepeated(ctx, req.Part, err)"},
 	}},
 	{"claim-takes-no-lock", "The embedded store lets two works claim one key.", []edit{
 		{store, "tx.withRow(keptService, string(key[:]), exclusive,", "tx.withRow(keptService, string(key[:]), shared,"},

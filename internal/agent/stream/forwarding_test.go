@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/service"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/store/postgres"
 )
@@ -31,7 +31,7 @@ func TestTheAgentsStoreHidesNothingOfItsRecords(t *testing.T) {
 	if !slices.Equal(records.spared, []string{"yard"}) {
 		t.Error("another service's split would stop this one")
 	}
-	if fitness, ok := store.(sdk.Fitness); !ok || !errors.Is(fitness.CheckFit(t.Context()), errUnfit) {
+	if fitness, ok := store.(service.Fitness); !ok || !errors.Is(fitness.CheckFit(t.Context()), errUnfit) {
 		t.Error("operators are not told that the store takes no work")
 	}
 }

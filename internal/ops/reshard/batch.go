@@ -3,12 +3,12 @@ package reshard
 import (
 	"time"
 
-	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/routes"
 )
 
 // These bound the time for which a move should be copying.
-const leastCopying, mostCopying = 100 * time.Millisecond, sdk.MaxMoveWait / 5
+const leastCopying, mostCopying = 100 * time.Millisecond, routes.MaxMoveWait / 5
 
 // nextBatch says how many slots to move next, given how long the last move kept its own closed, and how much of that went on copying.
 // The rest is spent however few they are. So at a busy store, where it is long, a smaller move would open them little sooner.

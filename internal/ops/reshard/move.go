@@ -9,8 +9,8 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/printable"
-	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/routes"
 )
 
 const (
@@ -65,7 +65,7 @@ func (m *Mover) move(ctx context.Context, move shard.Move) (closed, copying time
 }
 
 func (m *Mover) drain(ctx context.Context, source int, head shard.Head) error {
-	for began := time.Now(); ; sleep(ctx, sdk.MovePoll) {
+	for began := time.Now(); ; sleep(ctx, routes.MovePoll) {
 		if _, err := m.commit(ctx, source, shard.Drain, head, nil); !errors.Is(err, keelwright.ErrConflict) {
 			return err
 		} else if time.Since(began) > drainLimit {

@@ -14,8 +14,9 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/routes"
 )
 
 const (
@@ -51,7 +52,7 @@ func (m *Mover) Survey(ctx context.Context, shards int) (s shard.Survey, errs []
 		var asking sync.WaitGroup
 		for n := from; n < shards; n++ {
 			asking.Go(func() {
-				if s[n], errs[n] = sdk.ClientOf(m.Client).Routes.ReadTable(ctx, m.name(n)); errs[n] != nil {
+				if s[n], errs[n] = (*client.Client)(m.Client).Conn().Routes.ReadTable(ctx, m.name(n)); errs[n] != nil {
 					errs[n] = fmt.Errorf("%s: %w", m.name(n), errs[n])
 				}
 			})
@@ -68,8 +69,8 @@ func (m *Mover) Survey(ctx context.Context, shards int) (s shard.Survey, errs []
 
 // Exists reports false only if the acceptors know of no such shard.
 func (m *Mover) Exists(ctx context.Context, n int) bool {
-	_, err := sdk.ClientOf(m.Client).Routes.ReadTable(ctx, m.name(n))
-	return err != sdk.ErrNoShard
+	_, err := (*client.Client)(m.Client).Conn().Routes.ReadTable(ctx, m.name(n))
+	return err != routes.ErrNoShard
 }
 
 // persist gives step one survey after another, until it is done.
@@ -83,7 +84,7 @@ func (m *Mover) persist(ctx context.Context, shards int, step func(shard.Survey)
 		} else if task, has := s.Reopening(); has && said == "" && m.carryOut(ctx, task) == nil {
 			continue // a shard that is down must not keep another's slots closed
 		}
-		if done || errors.As(err, new(final)) || errors.Is(err, sdk.ErrNotSharded) {
+		if done || errors.As(err, new(final)) || errors.Is(err, routes.ErrNotSharded) {
 			return err
 		} else if err == nil || ctx.Err() != nil {
 			continue

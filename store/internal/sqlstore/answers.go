@@ -145,7 +145,7 @@ func (in *Inspector) Confirm(ctx context.Context, part keelwright.Part, findRece
 	return keelwright.ErrLost
 }
 
-// Vetoes implements [sdk.Vetoes].
+// Vetoes implements [service.Vetoes].
 func (in *Inspector) Vetoes(ctx context.Context, tx [protocol.IDBytes]byte, service string, add bool) (bool, error) {
 	found, err := in.Ask(ctx, Question{Part: keelwright.Part{Tx: tx, Service: service}, Veto: add})
 	return found.State == Vetoed, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/service"
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
 
@@ -41,8 +42,10 @@ func Add(ctx context.Context, service *keelwright.Service, f func(hold *Hold)) e
 	return cmp.Or(ended, err)
 }
 
+var _ service.FinishChecker = (*work)(nil)
+
 // CheckFinished is asked as a call's function returns. It fails the call if [Add] has met a mistake.
-func (w *work) CheckFinished(*keelwright.Call) (err error) {
+func (w *work) CheckFinished(*service.Call) (err error) {
 	_ = w.while(func() { err = w.hold.err }) // work that has ended fails the call anyway
 	return err
 }

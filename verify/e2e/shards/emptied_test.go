@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/knownbug"
-	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -72,7 +72,7 @@ func TestAClientFromBeforeShardsIsNotToldThatALostPartWasApplied(t *testing.T) {
 		if lost {
 			b.exchange(1, backup, 1)
 		}
-		got := sdk.ClientOf(c).Ask(b.ctx(), id, []sdk.Question{{Service: service, Kind: steps.Fetch}}, map[string][]byte{})
+		got := (*client.Client)(c).Conn().Ask(b.ctx(), id, []client.Question{{Service: service, Kind: steps.Fetch}}, map[string][]byte{})
 		if confirmed := len(got.Silent) == 0; confirmed == lost {
 			t.Errorf("whether a part is lost is %t, and so is whether the service confirms it", lost)
 		}

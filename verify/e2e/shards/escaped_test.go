@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/sdk"
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/shard/routes"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -18,7 +19,7 @@ func TestAnEscapedCallIsNotSentAgainWhicheverShardHasItsKey(t *testing.T) {
 	c := b.dial("desk")
 	for n, table := range b.survey() {
 		key := "order"
-		for i := 0; !table.Entries[sdk.KeySlot(service, key)].Phase.Owned(); i++ {
+		for i := 0; !table.Entries[routes.KeySlot(service, key)].Phase.Owned(); i++ {
 			key = fmt.Sprint("order-", i)
 		}
 		run := func(f func(context.Context) error) (keelwright.Result, error) {

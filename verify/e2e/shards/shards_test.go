@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/sdk"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -289,7 +289,7 @@ func TestTriesThatMeetAtTheirKeyMakeNoOtherWorkQueue(t *testing.T) {
 		t.Fatalf("while its key is held, a second try gave %v", err)
 	}
 	for n := range 100 { // with a context that has ended, a try gets only a turn that is free
-		if _, ok := sdk.ClientOf(c).Turns.Take(ctx, []protocol.Op{{Service: service}}, 0); !ok {
+		if _, ok := (*client.Client)(c).Conn().Turns.Take(ctx, []protocol.Op{{Service: service}}, 0); !ok {
 			t.Fatalf("a try had to queue with %d in flight", n)
 		}
 	}

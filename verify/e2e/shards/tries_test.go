@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/knownbug"
-	"github.com/keelwright/keelwright/internal/sdk"
 )
 
 // The function meets a conflict in every try. Its client last heard of the slots before they moved.
@@ -27,7 +27,7 @@ func TestARedirectCountsAmongTheEightTriesOfRun(t *testing.T) {
 				calls++
 				return cmp.Or(inAStep(ctx, customer+"/second"), keelwright.ErrConflict)
 			})
-			if err == nil || calls > sdk.MaxTries {
+			if err == nil || calls > client.MaxTries {
 				t.Errorf("the function was called %d times, and Run returned %v", calls, err)
 			}
 		})

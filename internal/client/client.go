@@ -1,0 +1,159 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/printable"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/scope"
+	"github.com/keelwright/keelwright/internal/setup"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// A Client submits transactions. It is safe for concurrent use, and one is enough for a process.
+type Client struct {
+	conn    Conn
+	trace   api.Trace
+	ofTest  bool // see scope.MarkTestClient
+	escapes escapes
+}
+
+// Dial is described at the root package's.
+func Dial(ctx context.Context, s *setup.Setup, trace api.Trace) (*Client, error) {
+	c := &Client{trace: trace, ofTest: scope.IsTestClient(ctx)}
+	if err := c.conn.Dial(ctx, s); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close is described at the root package's.
+func (c *Client) Close() error { return c.conn.Close() }
+
+// Begin is described at the root package's.
+func (c *Client) Begin(ctx context.Context, ops ...api.Op) (*Transaction, error) {
+	own, err := copyOps(ops)
+	if err = cmp.Or(err, c.checkBacklog()); err != nil {
+		return nil, err
+	}
+	if slots := slotsOf(ops); slots != nil {
+		return c.beginPlaced(ctx, own, slots, false)
+	}
+	return c.begin(ctx, protocol.Submit{Ops: own}, false, NoGroup)
+}
+
+// Conn returns the client's connection, for the operator's commands.
+func (c *Client) Conn() *Conn { return &c.conn }
+
+// checkBacklog refuses a transaction under overload while that is still possible, before anybody can have saved it.
+func (c *Client) checkBacklog() error {
+	if !c.conn.Backlogged() {
+		return nil
+	}
+	c.conn.NoteNoRoom()
+	return noTurn()
+}
+
+// begin draws nonces until the id says whether the transaction has results, and whether it spans shards. That takes four on average.
+func (c *Client) begin(ctx context.Context, m protocol.Submit, results bool, avoid protocol.GroupID) (*Transaction, error) {
+	if c.conn.Closed() {
+		return nil, errClosed
+	}
+	coordinator, refusal := c.conn.Choose(ctx, m.Retries, avoid)
+	if refusal != nil {
+		return nil, &api.RefusedError{Cause: api.Cause(refusal.Why.Cause), RetryAfter: refusal.RetryAfter}
+	}
+	t := &Transaction{submit: m, waits: coordinator.WaitStats}
+	for spans := protocol.SpanShards(m.Ops); ; {
+		crand.Read(t.submit.Nonce[:])
+		if t.submit.ID = t.submit.Roster().ID(coordinator.Epoch); api.HasResults(t.ID()) == results && t.submit.ID.SpansShards() == spans {
+			return t, nil
+		}
+	}
+}
+
+var errClosed = fmt.Errorf("%w: %w", api.ErrInvalid, api.ErrClosed)
+
+// Submit is described at the root package's.
+func (c *Client) Submit(ctx context.Context, t *Transaction) error {
+	if t == nil || len(t.submit.Ops) == 0 {
+		return fmt.Errorf("%w: a transaction must come from Begin or UnmarshalBinary", api.ErrInvalid)
+	}
+	if err := scope.CheckNotNested(ctx); err != nil && t.custody.Load() == fresh {
+		return err
+	} else if err != nil { // a copy may have committed, so this must not match ErrInvalid
+		return &api.UnknownError{ID: t.ID(), Err: errors.New(err.Error())}
+	}
+	return c.submitTraced(ctx, t)
+}
+
+// submitTraced is Submit for a context that has been checked.
+func (c *Client) submitTraced(ctx context.Context, t *Transaction) error {
+	if c.trace.Submit != nil {
+		c.trace.Submit(ctx, t.ID(), t.Ops())
+	}
+	err := c.submit(ctx, t)
+	if c.trace.Told != nil {
+		c.trace.Told(ctx, t.ID(), err)
+	}
+	return err
+}
+
+func (c *Client) submit(ctx context.Context, t *Transaction) error {
+	m := t.submit
+	m.Span = api.SpanOf(ctx)
+	if m.Again = !t.custody.CompareAndSwap(fresh, held); m.Again {
+		if err := t.share(); err != nil {
+			return err
+		}
+	}
+	r, err := c.conn.Submit(ctx, m, t.waits)
+	for r.Outcome == protocol.Undecided && r.Why.Paused() && !t.isTry && c.conn.OutwaitPause(ctx, time.Time{}, r.Why.Service) {
+		r, err = c.conn.Submit(ctx, m, t.waits)
+	}
+	switch c.learn(r.Why); {
+	case err != nil:
+		return &api.UnknownError{ID: t.ID(), Err: err}
+	case r.Outcome == protocol.Committed:
+		t.results.Store(r.Results)
+		return nil
+	case r.Outcome == protocol.Aborted && r.Why.Cause == protocol.Invalid && r.Why.Reason == shard.ErrNoKey.Error():
+		return &api.AbortedError{ID: t.ID(), Cause: api.CauseFailed, Service: r.Why.Service, Reason: r.Why.Reason}
+	case r.Outcome == protocol.Aborted:
+		return &api.AbortedError{ID: t.ID(), Cause: publicCause(r.Why.Cause), Service: r.Why.Service, Reason: r.Why.Reason}
+	case r.Outcome == protocol.Expired:
+		return &api.UnknownError{ID: t.ID(), Err: api.ErrExpired}
+	case r.Why.Cause == protocol.Invalid:
+		err = fmt.Errorf("%w: service %q: %s", api.ErrInvalid, r.Why.Service, printable.String(r.Why.Reason))
+	default:
+		err = &api.RefusedError{Cause: publicCause(r.Why.Cause), Service: r.Why.Service, RetryAfter: r.RetryAfter}
+	}
+	if !t.refuse(err) {
+		return c.submit(ctx, t)
+	}
+	return err
+}
+
+func publicCause(cause protocol.Cause) api.Cause {
+	if cause == protocol.Invalid {
+		// An invalid transaction is aborted, not refused, only once it has failed over to another coordinator.
+		// Commit tries an abandoned one again, and so hears ErrInvalid.
+		return api.CauseAbandoned
+	}
+	return api.Cause(cause)
+}
+
+// Lookup is described at the root package's.
+func (c *Client) Lookup(ctx context.Context, id api.ID) (api.Outcome, error) {
+	r, err := c.conn.Lookup(ctx, protocol.IDFromBytes(id))
+	if err != nil {
+		return api.Unknown, &api.UnknownError{ID: id, Err: err}
+	}
+	return api.Outcome(r.Outcome), nil
+}

@@ -1,0 +1,68 @@
+package client
+
+import "time"
+
+// The tuning constants of a client. A change to any can cost time or refuse work, and cannot change an outcome.
+
+// Trying work again (retry_budget.go, run.go).
+const (
+	// MaxTries bounds the tries of one piece of work, so that a caller hears of a lasting conflict soon.
+	MaxTries = 8
+	// firstBackOff bounds the random pause before the second retry. It doubles for each after that.
+	firstBackOff = 10 * time.Millisecond
+
+	// MaxOverruns bounds the tries that outlast their lease. The first may have met a stall, but a second means
+	// that the function is too slow, and each has held its locks for the whole lease.
+	MaxOverruns = 2
+
+	// retryCost is how many pieces of new work earn one retry, so retries add at most a third to the load.
+	retryCost = 3
+	// budgetPerTry lets a burst of 32 retries through for each try that the work has left.
+	budgetPerTry = 32 * retryCost
+)
+
+// Queueing for hot rows (turns.go).
+const (
+	// A queue of shortQueue takes newcomers however slowly it moves. A longer one refuses them once its first has waited for flow.RetryAfterPause.
+	shortQueue = 64
+	// longestForATurn is as long as a transaction may wait in the client's line.
+	longestForATurn = 2 * time.Second
+	// With fewer tries in flight than a store has connections, a retry needs no budget.
+	fewTries = 16
+)
+
+// Ending a call (conn.go, requests.go).
+const (
+	// withdrawalWait is how long a call may outlast its context, in a process that is short of CPU.
+	withdrawalWait = 50 * time.Millisecond
+
+	// A try that has failed waits releaseWait for its services to free their locks, which the next try
+	// will want. The requests are repeated for releaseTimeout, and after that the lease frees them.
+	releaseWait    = 20 * time.Millisecond
+	releaseTimeout = 500 * time.Millisecond
+)
+
+// A client remembers at least so many of its latest commits, and at most twice as many (commits.go).
+const rememberedCommits = 16384
+
+// Choosing a coordinator (coordinators.go).
+const (
+	// One transaction in so many goes anywhere, to find out if an acceptor that we avoid has recovered.
+	// That is too few to be seen in a p99, or with three acceptors in a p99.9.
+	explorerEvery = 512
+	// nearer is the least difference in distance that is worth an uneven load.
+	nearer = 750 * time.Microsecond
+
+	// A group's sole coordinator is passed over once so many transactions have begun there with no
+	// commit, or if another is so much nearer. Both are generous, because a machine that is short of CPU
+	// makes it seem slow and far away, and to spread out then would deepen the shortage.
+	stalledAfter = 1024
+	muchNearer   = 4 * time.Millisecond
+	// A commit takes so many round trips at a coordinator that is far away.
+	farRoundTrips = 3
+	// A sole coordinator is also passed over if its quickest commits take this much longer than twice another member's. It is the longest
+	// for which coalescing holds a message.
+	soleAllowance = 24 * time.Millisecond
+	// That must have lasted for soleGrace. Clients do not all move at once, and services pay for both meanwhile.
+	soleGrace = 400 * time.Millisecond
+)

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/pki"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// MaxKeyBytes is the size of the longest idempotency key.
+const MaxKeyBytes = 256
+
+// Key is described at the root package's.
+func Key(service, key string) TxOption {
+	return func(p *plan) { p.keyed, p.keyService, p.key = true, service, key }
+}
+
+func (p *plan) checkKey() error {
+	if !p.keyed {
+		return nil
+	}
+	if len(p.key) == 0 || len(p.key) > MaxKeyBytes {
+		return fmt.Errorf("%w: an idempotency key has 1 to %d bytes, and this one has %d", api.ErrInvalid, MaxKeyBytes, len(p.key))
+	}
+	if err := pki.CheckServiceName(p.keyService); err != nil {
+		return fmt.Errorf("%w: %w", api.ErrInvalid, err)
+	}
+	return nil
+}
+
+// firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
+// there has been none, it returns their error. It waits while another try has the key reserved.
+func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
+	var reply steps.Reply
+	var err error
+	for again := true; again; again = err == nil && reply.Failure != nil && c.follow(ctx, p, *reply.Failure) {
+		c.locateKey(ctx, p)
+		reply, err = c.putQuestion(ctx, steps.Outgoing{
+			Service: p.keyService, Request: steps.Request{Kind: steps.Check, Data: []byte(p.key)}, Sheddable: true, GivesWay: wasShed(failure), Waited: time.Since(p.began),
+		})
+	}
+	switch why := reply.Failure; {
+	case err != nil:
+		return commit{}, &api.UnknownError{Err: err}
+	case why != nil && why.Cause == protocol.Invalid && why.Reason == api.ErrPlainStore.Error():
+		return commit{}, fmt.Errorf("%w: service %q, which is to keep the key: %s", api.ErrInvalid, why.Service, why.Reason)
+	case why != nil: // even "no such service", which an acceptor also says if it has lost its disk while the service is away
+		return commit{}, &api.UnknownError{Err: textOf(why)}
+	case reply.Found:
+		return c.recall(ctx, p, reply.Value)
+	}
+	return commit{}, failure
+}
+
+// wasShed reports whether a try failed as it may under overload, where leases end too. To ask a full service about each of those would shed no load.
+func wasShed(err error) bool {
+	aborted, _ := err.(*api.AbortedError)
+	refused, _ := err.(*api.RefusedError)
+	return aborted != nil && (aborted.Cause == api.CauseBusy || aborted.Cause == api.CauseTimeout || aborted.Cause == api.CauseConflict) || refused != nil && refused.Cause == api.CauseBusy
+}
+
+func (c *Client) askAboutKey(ctx context.Context, service, key string, slot shard.Slot) (steps.Reply, error) {
+	return c.putQuestion(ctx, steps.Outgoing{Service: service, Request: steps.Request{Kind: steps.Check, Slot: slot, Data: []byte(key)}})
+}
+
+// putQuestion gives a store that fails a second in which to mend. The question changes nothing, so it may be repeated.
+func (c *Client) putQuestion(ctx context.Context, question steps.Outgoing) (steps.Reply, error) {
+	question.MaxWait = math.MaxInt64
+	for began := time.Now(); ; {
+		reply, err := c.conn.Request(ctx, question)
+		if err != nil || reply.Failure == nil || reply.Failure.Cause != protocol.Failed || time.Since(began) >= flow.OutageAfter {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return reply, nil
+		case <-time.After(flow.OutageAfter / MaxTries):
+		}
+	}
+}
+
+// digestOf is the same for the same operations, in any order and at whichever shards.
+func digestOf(ops []protocol.Op) []byte {
+	each := make([]string, len(ops))
+	for i, op := range ops {
+		each[i] = fmt.Sprintf("%s %x", shard.Service(op.Service), sha256.Sum256(op.Payload))
+	}
+	slices.Sort(each)
+	sum := sha256.Sum256([]byte(strings.Join(each, " ")))
+	return sum[:16]
+}
+
+// differsFrom reports whether a key's record is plainly of another request. That of a Run shows only its services.
+func (p *plan) differsFrom(record steps.Record) bool {
+	if record.Whole > 0 {
+		return p.request != nil && record.Request != nil && !bytes.Equal(p.request, record.Request)
+	}
+	return slices.ContainsFunc(p.ops, func(op protocol.Op) bool {
+		return !slices.ContainsFunc(record.Services, func(name string) bool { return shard.Service(name) == shard.Service(op.Service) })
+	})
+}
+
+func (p *plan) readKept(kept []byte) (commit, error) {
+	id, record, err := steps.DecodeKept(kept)
+	if err != nil {
+		return commit{}, &api.UnknownError{Err: fmt.Errorf("what is kept under the key cannot be read: %w", err)}
+	}
+	if p.differsFrom(record) {
+		return commit{}, &api.UnknownError{Err: fmt.Errorf("%w, in transaction %s", api.ErrKeyReused, api.ID(id.Bytes()))}
+	}
+	return commit{Result: api.Result{ID: id.Bytes(), Values: record.Values, Repeated: true}, services: record.Services, whole: record.Whole}, nil
+}

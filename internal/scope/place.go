@@ -1,0 +1,238 @@
+package scope
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/callers"
+)
+
+// A statement or a call joins a transaction only through its context. One whose context has not joined would
+// commit by itself, and no abort would undo it. So such a context must show that this is meant: it carries a
+// place, which the database driver, the middleware and the client ask. The innermost place counts, and none
+// counts once the context has joined.
+type place struct {
+	// refuse is set where code runs for a transaction, with a context through which nothing can join it.
+	refuse  func() error
+	mayRead bool // there, in a read-only database transaction
+
+	runs  *runs        // set in an ordinary request
+	given *outsideRuns // set once it has been marked as outside, and then those do not concern it
+}
+
+// runs are the tries whose functions one request is executing.
+type runs struct {
+	mu    sync.Mutex
+	fails []*func(error)
+}
+
+// outsideRuns are the tries whose Run was given one mark of being outside. Other goroutines may share that mark. But on a try's
+// own, to use it is the slip of taking Run's context for the function's.
+type outsideRuns struct {
+	count atomic.Int64
+	fails sync.Map // by goroutine
+}
+
+func (o *outsideRuns) enter(goroutine string, fail func(error)) {
+	o.count.Add(1)
+	o.fails.Store(goroutine, fail)
+}
+
+func (o *outsideRuns) leave(goroutine string) {
+	o.fails.Delete(goroutine)
+	o.count.Add(-1)
+}
+
+func (o *outsideRuns) check() error {
+	if o.count.Load() == 0 {
+		return nil
+	}
+	fail, inRun := o.fails.Load(callers.Goroutine())
+	if !inRun {
+		return nil
+	}
+	fail.(func(error))(errRunsOwnContext)
+	return errRunsOwnContext
+}
+
+type placeKey struct{}
+
+func placeOf(ctx context.Context) (p place, ok bool) {
+	p, ok = ctx.Value(placeKey{}).(place)
+	return p, ok
+}
+
+// HasPlace reports whether a context says what it is for.
+func HasPlace(ctx context.Context) bool {
+	_, ok := placeOf(ctx)
+	return ok
+}
+
+// MarkOutside marks a context whose work is meant to commit by itself.
+func MarkOutside(ctx context.Context) context.Context {
+	p, _ := placeOf(ctx)
+	return context.WithValue(ctx, placeKey{}, place{runs: p.runs, given: new(outsideRuns)})
+}
+
+// servesRequests is the process's, since any of its code may have a request's context at hand.
+var servesRequests atomic.Bool
+
+// ExpectRequests is called as a server is set up, so that what [CheckRun] refuses does not depend on its traffic.
+func ExpectRequests() { servesRequests.Store(true) }
+
+// MarkRequest marks the context of a request that carries no transaction, unless it belongs to one already.
+func MarkRequest(ctx context.Context) context.Context {
+	if p, _ := placeOf(ctx); p.refuse != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, placeKey{}, place{runs: new(runs)})
+}
+
+// MarkUnjoined marks a context that belongs to a transaction and cannot join it. Each use calls refuse.
+func MarkUnjoined(ctx context.Context, refuse func() error) context.Context {
+	return context.WithValue(ctx, placeKey{}, place{refuse: refuse})
+}
+
+// MarkPrepare marks the context of a store's own handler.
+func MarkPrepare(ctx context.Context) context.Context {
+	return context.WithValue(ctx, placeKey{}, place{refuse: func() error { return errInPrepare }, mayRead: true})
+}
+
+// CheckRun returns an error if Run may have been called by a request that [EnterRun] would not find.
+func CheckRun(ctx context.Context) error {
+	if !HasPlace(ctx) && servesRequests.Load() {
+		return errRunHasNoPlace
+	}
+	return nil
+}
+
+type useCheckKey struct{}
+
+// WithUseCheck gives a check to the joined handler that is about to run. It is called by each statement and further call,
+// on the goroutine that makes it, and its error fails the try.
+func WithUseCheck(ctx context.Context, check func() error) context.Context {
+	return context.WithValue(ctx, useCheckKey{}, check)
+}
+
+// TakeUseCheck returns that check, or nil, and a context without it.
+func TakeUseCheck(ctx context.Context) (context.Context, func() error) {
+	check, _ := ctx.Value(useCheckKey{}).(func() error)
+	return WithUseCheck(ctx, nil), check
+}
+
+type testClientKey struct{}
+
+// MarkTestClient marks the context that dials a test's own client. That stands for a caller in another process than
+// the test's servers, and so needs no [CheckRun].
+func MarkTestClient(ctx context.Context) context.Context {
+	return context.WithValue(ctx, testClientKey{}, true)
+}
+
+// IsTestClient reports whether a context has that mark.
+func IsTestClient(ctx context.Context) bool { return ctx.Value(testClientKey{}) != nil }
+
+// EnterRun notes that the function of Run is executing. Until leave is called, the context of the request
+// that called Run is refused, since the function could use that by mistake for its own. A refusal also calls fail,
+// or a function that ignored it would commit without that work.
+func EnterRun(ctx context.Context, fail func(error)) (leave func()) {
+	p, _ := placeOf(ctx)
+	leaveRequest := p.runs.enter(fail)
+	if p.given == nil {
+		return leaveRequest
+	}
+	goroutine := callers.Goroutine()
+	p.given.enter(goroutine, fail)
+	return func() {
+		p.given.leave(goroutine)
+		leaveRequest()
+	}
+}
+
+func (r *runs) enter(fail func(error)) (leave func()) {
+	if r == nil {
+		return func() {}
+	}
+	entry := new(fail)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fails = append(r.fails, entry)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.fails = slices.DeleteFunc(r.fails, func(f *func(error)) bool { return f == entry })
+	}
+}
+
+// BesideRun returns an error if a context is that of a request in the middle of Run, and fails each of its tries.
+func BesideRun(ctx context.Context) (err error) {
+	p, _ := placeOf(ctx)
+	if p.given != nil {
+		return p.given.check()
+	} else if p.runs == nil {
+		return nil
+	}
+	p.runs.mu.Lock()
+	defer p.runs.mu.Unlock()
+	for _, fail := range p.runs.fails {
+		err = errBesideRun
+		(*fail)(err)
+	}
+	return err
+}
+
+// Unjoined returns an error if a context belongs to a transaction, or may have been taken for one's, and cannot join it.
+func Unjoined(ctx context.Context) error {
+	if p, _ := placeOf(ctx); p.refuse != nil {
+		return p.refuse()
+	}
+	return BesideRun(ctx)
+}
+
+// OnlyReads reports whether a context that [CheckOutside] refuses may still read.
+func OnlyReads(ctx context.Context) bool {
+	p, _ := placeOf(ctx)
+	return p.mayRead
+}
+
+// CheckOutside returns an error unless a statement or a call with this context is meant to commit by itself.
+func CheckOutside(ctx context.Context) error {
+	if !HasPlace(ctx) {
+		return errNoPlace
+	}
+	return Unjoined(ctx)
+}
+
+var (
+	errInPrepare = fmt.Errorf("%w: a store's own handler must use the transaction that it is given, since no abort would undo this", api.ErrInvalid)
+
+	errNoPlace = fmt.Errorf("%w: nothing was done, since this context does not say whether it is in a Keelwright transaction: "+
+		"pass the context of Run, of kwhttp.Join, or of a request to a server that has kwhttp.Install or kwgrpc.ServerOptions; "+
+		"for work that should commit by itself, pass keelwright.Outside(ctx)", api.ErrInvalid)
+
+	errRunHasNoPlace = fmt.Errorf("%w: nothing was done, since this process serves requests, and the context of Run does not say whether it is for one: "+
+		"in a handler, pass the request's context, by context.WithoutCancel if need be; in background work, pass keelwright.Outside(ctx)", api.ErrInvalid)
+
+	errRunsOwnContext = fmt.Errorf("%w: nothing was done, since this is the context that Run was given, and is outside its transaction: "+
+		"pass the context that Run gives its function, or call keelwright.Outside here for work that should commit by itself", api.ErrInvalid)
+
+	errBesideRun = fmt.Errorf("%w: nothing was done, since this is the context of a request that is in the middle of Run: "+
+		"pass the context that Run gives its function, or keelwright.Outside(ctx) for work that should commit by itself", api.ErrInvalid)
+)
+
+// clientKey is the context key of the client's name, in a prepare.
+type clientKey struct{}
+
+// WithClientName names the client for which code is running that is outside its transaction's scope.
+func WithClientName(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, clientKey{}, name)
+}
+
+// namedClient returns the name that WithClientName has given, if any.
+func NamedClient(ctx context.Context) string {
+	name, _ := ctx.Value(clientKey{}).(string)
+	return name
+}

@@ -1,0 +1,42 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/setup"
+	"github.com/keelwright/keelwright/internal/ticket"
+)
+
+// A Service is a running participant, made by [Start]. It is safe for concurrent use.
+type Service struct {
+	participant *Participant
+	host        *Host
+	tickets     ticket.Checker
+	ledger      ticket.Ledger // nil if only this process remembers them
+}
+
+// Services returns the names in the service's credential.
+func (s *Service) Services() []string { return slices.Clone(s.host.Services) }
+
+// Wait returns what [Serve] would, once the service has stopped.
+func (s *Service) Wait() error { return s.participant.Wait() }
+
+// Close stops the service as the end of its context would, and waits for that.
+func (s *Service) Close() error {
+	s.participant.Stop()
+	return s.Wait()
+}
+
+// Start serves a store until ctx ends.
+func Start(ctx context.Context, s *setup.Setup, cfg ParticipantConfig) (*Service, error) {
+	p, err := StartParticipant(ctx, s, cfg)
+	if err != nil {
+		return nil, err
+	}
+	ledger, _ := cfg.Store.(ticket.Ledger)
+	return &Service{participant: p, host: p.Host(), ledger: ledger}, nil
+}
+
+// AwaitGuard comes before a statement outside any transaction. It waits until a new shard has guarded its tables.
+func (s *Service) AwaitGuard(ctx context.Context) error { return s.participant.AwaitGuard(ctx) }

@@ -1,0 +1,160 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// unfencedParts stands in for the drain of parts that a replica from before the split has prepared, or still may. Those share
+// no slot and may have written any. So a process closes no slot until its store has shut such replicas out, and all the
+// parts that were held after that have ended, since nothing tells them from a shard's own.
+type unfencedParts struct {
+	mu       sync.Mutex
+	shutting lockingChange
+	shut     bool
+	listed   bool
+	left     []protocol.Part
+}
+
+func (u *unfencedParts) drain(ctx context.Context, p *Participant) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	// A part in doubt would make each attempt fail, and the service's other work waits behind an attempt.
+	if err := u.ended(ctx, p); err != nil {
+		return err
+	} else if err := u.shutOutLocked(p); err != nil {
+		return err
+	}
+	return u.ended(ctx, p)
+}
+
+func (u *unfencedParts) shutOut(p *Participant) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.shutOutLocked(p)
+}
+
+// shutOutWait is how long an order waits for an attempt. That may be waiting for the order's own work, so it must outlive that.
+const shutOutWait = 50 * time.Millisecond
+
+var errShuttingOut = errors.New("it is shutting out any replica from before the split")
+
+func (u *unfencedParts) shutOutLocked(p *Participant) error {
+	if u.shut || p.sharding.initial.Shard > 0 { // only the first has been a service without shards
+		return nil
+	}
+	err := u.shutting.attempt(p, p.sharding.store.ShutOutReplicas, shutOutWait, errShuttingOut)
+	if err != errShuttingOut {
+		u.shut, u.listed = err == nil, false
+	}
+	return err
+}
+
+// splitMark tells a store's other services that it is a shard, at less cost than a reading of its slots.
+var splitMark = identity.NamedMark("a shard", 1)
+
+// neighbourInterval is how often a service looks whether another has made their store a shard.
+const neighbourInterval = 5 * time.Second
+
+// watchForNeighbour runs until that has happened, or its context ends.
+func (p *Participant) watchForNeighbour(ctx context.Context) {
+	for _, shared := p.cfg.Shards.(shard.SharedStore); shared; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(neighbourInterval):
+		}
+		_ = p.guard(func() error { // a store that fails is reported by the reviews
+			if split, err := p.hasMark(ctx, splitMark); !split {
+				return err
+			}
+			records, err := p.cfg.Shards.ReadSlots(ctx)
+			p.spareNeighbours(records)
+			shared = len(records) == 0
+			return err
+		})
+	}
+}
+
+// spareNeighbours keeps our services from being shut out with the replicas of the one whose slots these are.
+func (p *Participant) spareNeighbours(records [][]byte) {
+	store, shared := p.cfg.Shards.(shard.SharedStore)
+	if !shared || len(records) == 0 {
+		return
+	}
+	r, err := shard.DecodeRecord(records[0])
+	for _, service := range p.profile.Identity.Services {
+		if _, isHolder := r.HolderIn(service); err == nil && !isHolder {
+			store.SpareNeighbour(service)
+		}
+	}
+}
+
+// guardWait is long enough for an order to see that the guard is there, as it usually is.
+const guardWait = time.Second
+
+var errGuarding = errors.New("it is waiting for the transactions that use its tables, so that it can guard them")
+
+func (s *sharding) guardRows(p *Participant, wait time.Duration) error {
+	return s.guarding.attempt(p, s.store.GuardRows, wait, errGuarding)
+}
+
+// A lockingChange is one to a store's tables, which waits for the transactions that use them, while new ones wait behind it.
+type lockingChange struct {
+	mu       sync.Mutex
+	result   chan error // of an attempt that has not been reported
+	gaveUpAt time.Time  // when one last reported a conflict
+}
+
+// changeRest lets the service work between attempts that wait in vain, as they do throughout a dump.
+const changeRest = 15 * time.Second
+
+// attempt returns unfinished if the change has not ended within the wait. It goes on, and a later call reports it.
+func (c *lockingChange) attempt(p *Participant, change func(context.Context) error, wait time.Duration, unfinished error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.gaveUpAt) < changeRest {
+		return unfinished
+	} else if c.result == nil {
+		result := make(chan error, 1)
+		c.result = result
+		go func() { result <- p.guard(func() error { return change(p.ctx) }) }()
+	}
+	select {
+	case err := <-c.result:
+		if c.result = nil; errors.Is(err, api.ErrConflict) {
+			c.gaveUpAt = time.Now()
+		}
+		return err
+	case <-time.After(wait):
+		return unfinished
+	}
+}
+
+// ended fails until the parts that were held at its first call have ended.
+func (u *unfencedParts) ended(ctx context.Context, p *Participant) error {
+	if u.listed && len(u.left) == 0 {
+		return nil
+	}
+	now, err := p.held(ctx)
+	if err != nil {
+		return err
+	} else if u.listed {
+		now = slices.DeleteFunc(u.left, func(p protocol.Part) bool { return !slices.Contains(now, p) })
+	}
+	if u.left, u.listed = now, true; len(now) > 0 {
+		return fmt.Errorf("%w: transaction %v has not ended; see `keelwright pending`", api.ErrConflict, now[0].ID)
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package service
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+// This file has the changes that a shard makes to its records without an order.
+
+const (
+	// keepInterval is how often a shard reads its records, and how long it waits to change one.
+	keepInterval = 2 * time.Second
+	// abandonedAfter is how long a move may stand still before its source reopens the slots. It outlasts any transaction of a move.
+	abandonedAfter = 10 * time.Second
+)
+
+// A slotKeeper remembers what one round of keepSlots leaves for the next.
+type slotKeeper struct {
+	*sharding
+	p           *Participant
+	warned      string // the latest warning
+	serves      bool   // it has slots, and none is in doubt. Any other shard is not ready until it refuses every write
+	closedSince map[shard.Record]time.Time
+}
+
+// keepSlots runs until its context ends. It never stops looking, since a restored part that commits late can open a slot in an old tenure.
+func (p *Participant) keepSlots(ctx context.Context) {
+	if p.sharding == nil {
+		p.watchForNeighbour(ctx)
+		return
+	}
+	for k := (slotKeeper{sharding: p.sharding, p: p}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.risen:
+		case <-time.After(keepInterval):
+		}
+		if k.tenure.Load() == 0 {
+			if k.isNew {
+				_ = k.guardRows(p, guardWait) // for a table that has been made since. The first round reports a failure
+			}
+			continue
+		}
+		err := p.guard(func() error { return k.round(ctx) })
+		if err == nil {
+			k.warned = ""
+		} else if ctx.Err() == nil && err.Error() != k.warned {
+			k.warned = err.Error()
+			p.logger.Warn("the shard could not update its slots, or guard their rows; trying again", "err", err)
+		}
+		if (err == nil || k.serves || errors.As(err, new(shard.NothingToGuard))) && !k.kept.Swap(true) {
+			p.runner.Turn(nil) // in which it may say that it is ready
+		}
+	}
+}
+
+// isKept reports whether the participant may say that it is ready, and so that other writers may use a restored store.
+func (s *sharding) isKept() bool { return s == nil || s.kept.Load() }
+
+// newShardWait is how long a statement waits for a new shard's guard.
+const newShardWait = 10 * time.Second
+
+var errUnguarded = errors.New("the statement was not sent, since this new shard cannot refuse the other shards' rows until the acceptors have admitted it, and its tables are guarded")
+
+// guardIfNew comes before the participant starts, so that the program's other connections cannot write to a new shard. It passes over a store that has
+// been used: if that was given a shard's name by mistake, and is refused, it must not be left with guards that stop all its writers.
+func (s *sharding) guardIfNew(ctx context.Context, names []string) (err error) {
+	if s == nil || s.initial.Shard == 0 {
+		return nil
+	}
+	store, isOpen := s.store.(shard.OpenStore)
+	if !isOpen {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, newShardWait)
+	defer cancel()
+	if s.isSurelyOld(ctx, store) {
+		return nil
+	}
+	attempt := func() error {
+		if had, err := s.hasHadSlot(ctx); had || err != nil {
+			return err
+		}
+		if !s.isNew { // a replica may since have asked for the identity
+			if unused, err := store.IsUnused(ctx); !unused || err != nil {
+				return err
+			}
+			s.isNew = true
+		}
+		if err := s.store.InitSlots(ctx, names[0], s.initial.Initial().Encode()); err != nil {
+			return err
+		} else if err := s.store.GuardRows(ctx); !errors.As(err, new(shard.NothingToGuard)) {
+			return err
+		}
+		return nil
+	}
+	for range newShardAttempts {
+		if err = attempt(); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("the shard was not started, since it may be new, and could not refuse the other shards' rows: %v", err)
+}
+
+// isSurelyOld does not wait long for the slots, since maintenance of their table may be waiting for a part that this shard holds.
+func (s *sharding) isSurelyOld(ctx context.Context, store shard.OpenStore) bool {
+	soon, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if had, err := s.hasHadSlot(soon); err == nil {
+		return had
+	}
+	unused, err := store.IsUnused(ctx)
+	return !unused && err == nil
+}
+
+// newShardAttempts allows for replicas that add the same guard together.
+const newShardAttempts = 5
+
+// hasHadSlot implies that the tables have been guarded, since no slot moves to a shard that is not.
+func (s *sharding) hasHadSlot(ctx context.Context) (bool, error) {
+	records, err := s.store.ReadSlots(ctx)
+	return slices.ContainsFunc(records, func(record []byte) bool {
+		r, _ := shard.DecodeRecord(record)
+		return r.Generation > 0
+	}), err
+}
+
+// AwaitGuard comes before a statement outside any transaction. At a shard that has never had a slot, it waits until the tables are guarded.
+// That takes the admission, since [sharding.guardIfNew] may have passed over the store, or found no table.
+func (p *Participant) AwaitGuard(ctx context.Context) error {
+	s := p.sharding
+	if s == nil || s.initial.Shard == 0 || s.guarded.Load() {
+		return nil
+	}
+	if had, err := s.hasHadSlot(ctx); err != nil {
+		return err
+	} else if had {
+		s.guarded.Store(true)
+		return nil
+	}
+	for giveUp := time.After(newShardWait); ; {
+		if s.isKept() {
+			switch err := s.guardRows(p, guardWait); {
+			case err == nil:
+				s.guarded.Store(true)
+				return nil
+			case errors.As(err, new(shard.NothingToGuard)): // the statement may be the one that makes the tables
+				return nil
+			case err != errGuarding:
+				return fmt.Errorf("%w: %v", errUnguarded, err) // not wrapped, or a handler that returned it would decline
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(errUnguarded, ctx.Err())
+		case <-p.done:
+			return errors.Join(errUnguarded, p.err)
+		case <-giveUp:
+			return errUnguarded
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+func (k *slotKeeper) round(ctx context.Context) error {
+	tenure, closed, servesAll := k.tenure.Load(), map[shard.Record]time.Time{}, true
+	inDoubt, ownsAny := false, false
+	err := k.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) {
+		// A later tenure means that this process is the one which is behind.
+		restored := r.Phase.Owned() && r.Tenure < tenure
+		inDoubt = inDoubt || restored || r.Phase == shard.Doubted
+		ownsAny = ownsAny || r.Phase.Owned()
+		servesAll = servesAll && r.Phase == shard.Open && !restored
+		if restored || r.Phase != shard.Closed && r.Phase != shard.Drained {
+			return shard.Doubted, restored
+		}
+		// This is the order Reopen, which is safe at any time: a prepared switch holds the record locked, and then changes it.
+		if closed[r] = k.closedSince[r]; closed[r].IsZero() {
+			closed[r] = time.Now()
+		}
+		return shard.Open, time.Since(closed[r]) >= abandonedAfter
+	})
+	k.inDoubt.Store(inDoubt) // before the wait for the guard, so that operators see it meanwhile
+	k.serves = ownsAny && !inDoubt
+	// Until a slot has moved or is in doubt there is nothing to refuse, and a guard may make the service's work wait.
+	if k.closedSince = closed; servesAll {
+		return err
+	}
+	// A migration may add or rebuild a table at any time. The store gives up long before this wait ends.
+	return errors.Join(err, k.p.renewStamp(ctx), k.guardRows(k.p, time.Minute))
+}
+
+// rewrite gives records other phases, outside any transaction. One that has changed since it was read is left alone.
+func (s *sharding) rewrite(ctx context.Context, phaseFor func(shard.Record) (_ shard.Phase, wanted bool)) error {
+	records, failed := s.store.ReadSlots(ctx)
+	for first, end := 0, 0; first < len(records); first = end {
+		for end < len(records) && bytes.Equal(records[first], records[end]) {
+			end++
+		}
+		r, err := s.decode(records[first])
+		if err != nil {
+			return err
+		}
+		if phase, wanted := phaseFor(r); wanted && phase != r.Phase {
+			r.Phase = phase
+			ctx, cancel := context.WithTimeout(ctx, keepInterval)
+			failed = errors.Join(failed, s.store.SwapSlots(ctx, shard.Range{First: shard.Slot(first + 1), Last: shard.Slot(end)}, records[first], r.Encode()))
+			cancel()
+		}
+	}
+	return failed
+}
