@@ -117,3 +117,6 @@ func WithResultSlot(r Request, slot *ResultSlot) Request {
 func NewClaimKey(kind byte, service, name string) ClaimKey {
 	return sha256.Sum256(append(append(append(make([]byte, 0, 128), kind, byte(len(service))), service...), name...))
 }
+
+// OwnedBy begins the value of a key's first claim, before the name of its client.
+const OwnedBy = "client/"

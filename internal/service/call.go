@@ -68,7 +68,7 @@ func (s *Service) Join(ctx context.Context, service string, info api.WorkInfo, n
 	}
 	intact := true
 	if err == nil {
-		intact, err = h.FenceCall(ctx, entered, work, slot)
+		intact, err = h.p.sharding.FenceCall(ctx, entered.Work, work, slot)
 	}
 	if !intact {
 		_, err = call.End(err) // which takes the earlier calls' work with it

@@ -14,7 +14,7 @@ type Fitness interface {
 // unfitness follows a review that has succeeded. It returns why the store takes no new work, if so, for operators to see.
 func (p *Participant) unfitness() error {
 	switch {
-	case p.sharding != nil && p.sharding.inDoubt.Load():
+	case p.sharding.InDoubt():
 		return shard.ErrDoubt
 	case p.cfg.Fitness != nil:
 		return p.guard(func() error { return p.cfg.Fitness.CheckFit(p.ctx) })

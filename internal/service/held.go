@@ -21,7 +21,7 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 		held, err := h.p.held(ctx)
 		if i := slices.IndexFunc(held, func(p protocol.Part) bool { return p.Service == route.Service }); err == nil && i >= 0 {
 			id := held[i].ID.Bytes()
-			shards, _ := h.p.sharding.checkAtRest(ctx) // the part is objection enough
+			shards, _ := h.p.sharding.CheckAtRest(ctx) // the part is objection enough
 			reply = steps.Reply{Found: true, Value: binary.AppendUvarint(id[:], uint64(shards))}
 		} else if err == nil { // a copy of the disk must have the last commits too
 			if err = h.p.cfg.Store.Sync(h.p.ctx); err != nil {
@@ -29,7 +29,7 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 				return err
 			}
 			var shards int
-			shards, err = h.p.sharding.checkAtRest(ctx)
+			shards, err = h.p.sharding.CheckAtRest(ctx)
 			reply.Value = binary.AppendUvarint(nil, uint64(shards))
 		}
 		return err

@@ -50,7 +50,7 @@ func (h *Host) begin(ctx context.Context, w *openWork, service string, info api.
 		return nil, err
 	}
 	info.KeyRetention = max(h.p.cfg.KeyRetention, time.Millisecond)
-	h.p.sharding.noteBegun(w)
+	h.p.sharding.NoteBegun(w)
 	work, err := w.Begin(func() (api.Work, error) { return h.store.Begin(ctx, service, info) })
 	if err == steps.ErrEnded {
 		err = api.ErrWorkEnded

@@ -58,9 +58,9 @@ func (x *Step) Execute(ctx context.Context, h *Host, began func(api.Work)) (repl
 			return err
 		}
 		if x.Slot == shard.Control {
-			reply.Value, err = h.obey(ctx, w, work, x.Info.Client, x.Data)
+			reply.Value, err = h.p.sharding.Obey(ctx, w, work, x.Info.Client, x.Data)
 			return err
-		} else if err := h.p.sharding.fence(ctx, work, x.Slot); err != nil {
+		} else if err := h.p.sharding.Fence(ctx, work, x.Slot); err != nil {
 			return err
 		}
 		req := api.Request{Part: api.Part{Service: x.Service}, Payload: x.Data, Priority: x.Info.Priority}

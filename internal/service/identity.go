@@ -83,7 +83,7 @@ func (p *Participant) claim() error {
 			p.machine.CountsFailovers()
 		}
 		if p.sharding != nil {
-			p.machine.Becomes(protocol.StoreID(id), p.sharding.initial.Tenure-1)
+			p.machine.Becomes(protocol.StoreID(id), p.sharding.Since())
 		} else if os.Getenv(shard.Variable) != neverSharded {
 			p.machine.RequireWhole(p.onSplit)
 		}

@@ -69,7 +69,7 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 	if err != nil {
 		return "", err
 	}
-	if stamp := h.p.sharding.stampNow(); in.Whole || in.Key != "" || in.Lasting || shards != nil || stamp != nil {
+	if stamp := h.p.sharding.StampNow(); in.Whole || in.Key != "" || in.Lasting || shards != nil || stamp != nil {
 		h.handling.Store(req.Part, w)
 		defer h.handling.Delete(req.Part)
 		work, err := h.begin(ctx, w, req.Part.Service, api.WorkInfo{Name: in.Name, Client: client, Priority: req.Priority, First: true})
@@ -83,12 +83,12 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 			return "", err
 		}
 		if stamp != nil {
-			if err := h.claimAnew(ctx, work, stampKey(req.Part), stamp); err != nil {
+			if err := h.claimAnew(ctx, work, StampKey(req.Part), stamp); err != nil {
 				return "", err
 			}
 		}
 	}
-	if err := h.p.sharding.refence(ctx, w, func() (api.Work, error) { return h.begin(ctx, w, req.Part.Service, api.WorkInfo{}) }); err != nil {
+	if err := h.p.sharding.Refence(ctx, w, func() (api.Work, error) { return h.begin(ctx, w, req.Part.Service, api.WorkInfo{}) }); err != nil {
 		return "", err
 	}
 	work, ok := w.Take()
@@ -103,7 +103,7 @@ var errOtherCalls = fmt.Errorf("the service has run a call that the client has n
 // complete adds to some work what had to wait for the transaction's id.
 func (h *Host) complete(ctx context.Context, work api.Work, req api.Request, in steps.Instruction) (result string, err error) {
 	if in.Whole {
-		if err := h.p.sharding.fence(ctx, work, in.Slot); err != nil {
+		if err := h.p.sharding.Fence(ctx, work, in.Slot); err != nil {
 			return "", err
 		}
 		slot := new(api.ResultSlot)
@@ -155,10 +155,10 @@ func (h *Host) Evict(part api.Part) bool {
 // the name of the client. A key is the same for all clients, so that it never commits twice, but its record is that client's.
 func (h *Host) reserve(ctx context.Context, work api.Work, service, key, client string) (kept []byte, taken bool, err error) {
 	first, record := h.keyClaims(service, key)
-	if err := h.p.sharding.fence(ctx, work, shard.OfHash(first)); err != nil {
+	if err := h.p.sharding.Fence(ctx, work, shard.OfHash(first)); err != nil {
 		return nil, false, err
 	}
-	owner, taken, err := work.Claim(ctx, first, []byte(ownedBy+client))
+	owner, taken, err := work.Claim(ctx, first, []byte(api.OwnedBy+client))
 	if !taken {
 		return nil, false, cmp.Or(err, h.p.failovers.vouch())
 	}
@@ -177,12 +177,9 @@ func (h *Host) reserve(ctx context.Context, work api.Work, service, key, client 
 
 // maySee takes the value of a key's first claim. One that names nobody is older than this rule.
 func (h *Host) maySee(client string, owner []byte) bool {
-	name, named := strings.CutPrefix(string(owner), ownedBy)
+	name, named := strings.CutPrefix(string(owner), api.OwnedBy)
 	return !named || name == client || h.p.cfg.SharedKeys
 }
-
-// ownedBy begins the value of a key's first claim, before the name of its client.
-const ownedBy = "client/"
 
 var errAnothersKey = errors.New("a client of another name has committed under this key, so this try has applied nothing and may not see the result: " +
 	"use another key for other work; to retry that client's, use a credential of its name, or start the service with WithSharedKeys")
@@ -191,4 +188,26 @@ func recordKey(service, key string) api.ClaimKey { return api.NewClaimKey('o', s
 
 func resultKey(part api.Part) api.ClaimKey {
 	return api.NewClaimKey('r', part.Service, string(part.Tx[:]))
+}
+
+// keyClaims returns the names of a key's two claims. In a shard they begin alike, and so move together.
+func (h *Host) keyClaims(service, key string) (first, record api.ClaimKey) {
+	service = shard.Service(service)
+	first, record = api.NewClaimKey('k', service, key), recordKey(service, key)
+	if h.p.sharding != nil {
+		record = RecordBeside(first, record)
+	}
+	return first, record
+}
+
+// recall returns the record of a key that was committed before the service had shards. The first shard keeps both
+// its claims until they expire. It needs no fence, since the slot's owner has said that the key is taken.
+func (h *Host) recall(ctx context.Context, work api.Work, service, key, client string) (kept []byte, found bool, err error) {
+	owner, found, err := work.Claim(ctx, api.NewClaimKey('k', service, key), nil)
+	if !found {
+		return nil, false, err
+	} else if !h.maySee(client, owner) {
+		return nil, false, errAnothersKey
+	}
+	return work.Claim(ctx, recordKey(service, key), nil)
 }

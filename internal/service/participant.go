@@ -92,7 +92,7 @@ type Participant struct {
 	offers    offers
 	recorder  Recorder
 	aborts    abortNotes
-	sharding  *sharding // nil unless it is a shard
+	sharding  *Shard // nil unless it is a shard
 
 	// A store may look most carefully below the floors that it was last given, so no mark comes between a
 	// review's Forget and its Held.
@@ -126,7 +126,7 @@ func StartParticipant(ctx context.Context, s *setup.Setup, cfg ParticipantConfig
 	if err != nil {
 		return nil, err
 	}
-	if err := sharding.guardIfNew(ctx, s.Profile.Identity.Services); err != nil {
+	if err := sharding.GuardIfNew(ctx); err != nil {
 		return nil, err
 	}
 	p := &Participant{
@@ -138,7 +138,7 @@ func StartParticipant(ctx context.Context, s *setup.Setup, cfg ParticipantConfig
 	}
 	p.ctx, p.stop = context.WithCancelCause(steps.WithServices(context.WithoutCancel(ctx), s.Profile.Identity.Services))
 	p.prepareCtx = scope.MarkPrepare(p.ctx)
-	sharding.serveSlots(p.ctx, s.Profile.Identity.Services)
+	sharding.Serve(p.ctx, shardService{p}, p.logger)
 	p.pool = workerpool.New(p.ctx, p.run, func() { p.runner.Turn(nil) }, syncBegan)
 	p.machine = participant.New(s.Profile.GroupSize, p.node, p, cfg.onVote())
 	p.machine.Services = s.Profile.Identity.Services
@@ -173,7 +173,7 @@ func StartParticipant(ctx context.Context, s *setup.Setup, cfg ParticipantConfig
 		p.err = p.serve(ctx)
 		p.cancel()
 		<-maintained
-		if err := sharding.undoSplit(ctx); err != nil {
+		if err := sharding.UndoSplit(ctx); err != nil {
 			p.logger.Warn("the store was never served as a shard, but has been left as one", "err", err)
 		}
 	}()
@@ -253,7 +253,7 @@ func (p *Participant) step(now time.Duration) time.Duration {
 	}
 	p.reusable = slices.Delete(finished, 0, len(finished))
 
-	if p.cfg.Trace.Ready != nil && p.machine.Ready() && p.sharding.isKept() {
+	if p.cfg.Trace.Ready != nil && p.machine.Ready() && p.sharding.IsKept() {
 		p.cfg.Trace.Ready()
 		p.cfg.Trace.Ready = nil
 	}

@@ -136,11 +136,11 @@ func (h *Host) answerApplied(q *steps.Query) {
 		}
 	}
 	if err == nil && !q.Fresh {
-		err = h.checkKept(ctx, q)
+		err = h.p.sharding.CheckKept(ctx, func() ([]byte, error) { return h.readStamp(q) })
 	}
 	route := h.queries.End(q)
 	switch {
-	case err == errMovedAndLost:
+	case err == ErrMovedAndLost:
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: q.Part.Service, Reason: err.Error()}))
 		return
 	case errors.Is(err, api.ErrLost):
@@ -156,6 +156,13 @@ func (h *Host) answerApplied(q *steps.Query) {
 		reply.Failure.Reason = "its store has no record of the part, as after a restore or the retention, or if it had none. " +
 			"It cannot tell whether a move had taken the changes to another shard, so look at the key's owner before you make them again"
 	}
-	reply.Sharded = h.IsShard() && h.p.sharding.initial.Shard == 0
+	reply.Sharded = h.p.sharding.IsFirst()
 	h.respond(route, reply.Encode())
+}
+
+func (h *Host) readStamp(q *steps.Query) ([]byte, error) {
+	stamp, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
+		return work.Claim(ctx, StampKey(publicPart(q.Part)), nil)
+	})
+	return stamp.Value, err
 }

@@ -39,4 +39,6 @@ func Start(ctx context.Context, s *setup.Setup, cfg ParticipantConfig) (*Service
 }
 
 // AwaitGuard comes before a statement outside any transaction. It waits until a new shard has guarded its tables.
-func (s *Service) AwaitGuard(ctx context.Context) error { return s.participant.AwaitGuard(ctx) }
+func (s *Service) AwaitGuard(ctx context.Context) error {
+	return s.participant.sharding.AwaitGuard(ctx)
+}

@@ -7,7 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,23 +19,40 @@ import (
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
-// neverSharded is that setting for a service whose second shard was started by mistake.
-const neverSharded = "never"
+// A Server is what a shard needs of the participant that serves its store.
+type Server interface {
+	Guard(func() error) error // turns a panic in the store into an error
+	Held(context.Context) ([]protocol.Part, error)
+	HasMark(context.Context, protocol.Epoch) (bool, error)
+	Raise(context.Context, protocol.Epoch) error // a mark, durably
+	Vouch() error                                // fails if the store may lack what a failover has lost
+	Wake()                                       // takes a turn
+	Stopped() <-chan struct{}
+	Wait() error // says why it has stopped
+}
 
-// A sharding is what a participant has if it is a shard. See package shard for the rules.
-type sharding struct {
+// A heldWork is the holder of one of the store's works.
+type heldWork = steps.Holder[api.Work]
+
+// A Shard is what a participant has if it is a shard, and is otherwise nil. See package shard for the rules.
+type Shard struct {
+	name    string
+	server  Server // set by Serve, as are the next two
+	running context.Context
+	logger  *slog.Logger
+
 	store   shard.Store
 	initial shard.Self    // with the tenure in which it became a shard
 	tenure  atomic.Uint64 // one more than its store's generation now; 0 until the acceptors have said
 	joins   atomic.Uint32 // how many clusters its store has been in before this one
 	told    chan struct{} // closed once they have
-	uses    sync.Map      // from *openWork to *slotUse
+	uses    sync.Map      // from *heldWork to *slotUse
 
-	risen   chan struct{} // wakes keepSlots when the tenure changes
+	risen   chan struct{} // wakes KeepSlots when the tenure changes
 	kept    atomic.Bool   // once a round of that has let it be ready
 	guarded atomic.Bool   // see AwaitGuard
 
-	isNew bool // see guardIfNew
+	isNew bool // see GuardIfNew
 
 	inDoubt atomic.Bool // some slot was, in its last
 
@@ -58,29 +75,70 @@ type sharedSlot struct {
 	record shard.Record
 }
 
-// newSharding returns nil for a service that is not a shard.
-func newSharding(cfg *ParticipantConfig, names []string) (*sharding, error) {
-	since, err := givenOrSet(cfg.ShardedSince, shard.Variable)
-	if os.Getenv(shard.Variable) == neverSharded {
-		err = nil
+// NewShard takes the generation in which the store became a shard.
+func NewShard(store shard.Store, name string, since uint64) *Shard {
+	return &Shard{
+		name: name, store: store, initial: shard.NewSelf(name, since+1),
+		told: make(chan struct{}), risen: make(chan struct{}, 1),
 	}
-	if err != nil || since == 0 && !slices.ContainsFunc(names, func(name string) bool { return shard.Service(name) != name }) {
-		return nil, err
-	}
-	switch {
-	case len(names) != 1:
-		return nil, fmt.Errorf("%w: a shard's credential must name one service, and this one names %d", api.ErrInvalid, len(names))
-	case cfg.Shards == nil || cfg.Work == nil:
-		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", api.ErrInvalid)
-	}
-	return &sharding{store: cfg.Shards, initial: shard.NewSelf(names[0], since+1), told: make(chan struct{}), risen: make(chan struct{}, 1)}, nil
 }
 
-// serveSlots lets a store fence what its program does outside transactions, in a participant that runs until its context ends.
-func (s *sharding) serveSlots(running context.Context, names []string) {
+// Since returns the generation in which the store became a shard.
+func (s *Shard) Since() uint64 { return s.initial.Tenure - 1 }
+
+// IsFirst reports whether this is a service's first shard.
+func (s *Shard) IsFirst() bool { return s != nil && s.initial.Shard == 0 }
+
+// InDoubt reports whether some slot was in doubt when the shard last read its records.
+func (s *Shard) InDoubt() bool { return s != nil && s.inDoubt.Load() }
+
+// Ready readies the store before it is claimed. It has been in so many clusters before this one, and may be moving in now.
+func (s *Shard) Ready(ctx context.Context, joins uint32, movingIn bool) error {
+	s.joins.Store(joins)
+	if records, err := s.store.ReadSlots(ctx); err == nil && len(records) == 0 {
+		s.wasWhole.Store(true)
+	}
+	if err := s.store.InitSlots(ctx, s.name, s.initial.Initial().Encode()); err != nil {
+		return fmt.Errorf("setting up its slots: %w", err)
+	}
+	_, err := s.table(ctx)
+	if err == nil {
+		err = s.renewStamp(ctx)
+	}
+	if err == nil && movingIn { // this cluster cannot know whether the store has gone back, and counts its generations afresh
+		err = s.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) { return shard.Doubted, r.Phase.Owned() })
+	}
+	return err
+}
+
+// NoteGeneration takes the generation in which the acceptors have admitted the store.
+func (s *Shard) NoteGeneration(generation uint64) {
+	if s.tenure.Load() == generation+1 {
+		return
+	}
+	if s.tenure.Swap(generation+1) == 0 {
+		close(s.told)
+	}
+	select {
+	case s.risen <- struct{}{}:
+	default:
+	}
+}
+
+// Table returns what the shard tells a client of its slots.
+func (s *Shard) Table(ctx context.Context) (*shard.Table, error) {
+	if s.tenure.Load() == 0 {
+		return nil, errors.New("its store is still being checked")
+	}
+	return s.table(ctx)
+}
+
+// Serve lets a store fence what its program does outside transactions, in a participant that runs until its context ends.
+func (s *Shard) Serve(running context.Context, server Server, logger *slog.Logger) {
 	if s == nil {
 		return
 	}
+	s.running, s.server, s.logger = running, server, logger
 	direct, ok := s.store.(shard.DirectStore)
 	if !ok {
 		return
@@ -96,7 +154,7 @@ func (s *sharding) serveSlots(running context.Context, names []string) {
 		}
 		return ctx.Err()
 	}
-	direct.ServeSlots(shard.Server{Service: shard.Service(names[0]), Doubts: s.doubts, Await: await, AwaitRead: func() error {
+	direct.ServeSlots(shard.Server{Service: shard.Service(s.name), Doubts: s.doubts, Await: await, AwaitRead: func() error {
 		if refusal := context.Cause(running); errors.Is(refusal, api.ErrWrongStore) {
 			return refusal
 		} else if s.tenure.Load() != 0 {
@@ -111,64 +169,8 @@ func (s *sharding) serveSlots(running context.Context, names []string) {
 	}})
 }
 
-// shardedMask tells a shard's store from the same store before it was one. So the acceptors turn away every process
-// that would write to it without a fence, whatever its release, and a service without shards need check nothing.
-const shardedMask = protocol.ShardedMask
-
-// claimAs readies the store, and returns the identity under which to claim it.
-func (p *Participant) claimAs(ctx context.Context, id uint64) (protocol.StoreID, error) {
-	s := p.sharding
-	if s == nil {
-		return protocol.StoreID(id), p.checkWhole(ctx)
-	}
-	s.joins.Store(p.tenure.Marks()[0].Number - 1)
-	if records, err := s.store.ReadSlots(ctx); err == nil && len(records) == 0 {
-		s.wasWhole.Store(true)
-	}
-	if err := s.store.InitSlots(ctx, p.profile.Identity.Services[0], s.initial.Initial().Encode()); err != nil {
-		return 0, fmt.Errorf("setting up its slots: %w", err)
-	}
-	_, err := s.table(ctx)
-	if err == nil {
-		err = p.renewStamp(ctx)
-	}
-	if err == nil && p.isMovingIn() { // this cluster cannot know whether the store has gone back, and counts its generations afresh
-		err = s.rewrite(ctx, func(r shard.Record) (shard.Phase, bool) { return shard.Doubted, r.Phase.Owned() })
-	}
-	return protocol.StoreID(id ^ shardedMask), err
-}
-
-// isMovingIn reports whether the store is another cluster's until this process writes its first mark.
-func (p *Participant) isMovingIn() bool { return p.tenure.Joined > 0 && !p.tenure.IsOurs() }
-
-// checkWhole keeps what is only a part of a service from being served as the whole. The acceptors would turn it
-// away too, but a generation overrules them, and a new cluster has no record of the split.
-func (p *Participant) checkWhole(ctx context.Context) error {
-	if p.cfg.Shards == nil {
-		return nil
-	}
-	records, err := p.cfg.Shards.ReadSlots(ctx)
-	p.spareNeighbours(records)
-	var r shard.Record
-	var hadAny, lacksAny bool // a start under a later shard's name leaves records, but gives it no slot
-	for _, b := range records {
-		r, _ = shard.DecodeRecord(b)
-		hadAny, lacksAny = hadAny || r.Generation > 0, lacksAny || r.Phase != shard.Open
-	}
-	isHolder := func(service string) bool { _, is := r.HolderIn(service); return is } // and not another service in the same store
-	if hadAny && lacksAny && slices.ContainsFunc(p.profile.Identity.Services, isHolder) {
-		return fmt.Errorf("%w: it is a shard, and has only some of the slots: start it with the name and the %s that it had", api.ErrWrongStore, shard.Variable)
-	}
-	return err
-}
-
-func (p *Participant) onSplit(secondShard string) {
-	p.stopForWrongStore(fmt.Errorf("%[1]w: %[2]q exists, so this store cannot be the whole service: start it with the %[3]s that the first shard had. "+
-		"If no slot has ever been moved, set %[3]s=%[4]s instead", api.ErrWrongStore, secondShard, shard.Variable, neverSharded))
-}
-
-// undoSplit comes after the participant has stopped. If it was never admitted, its store need not become a shard.
-func (s *sharding) undoSplit(ctx context.Context) error {
+// UndoSplit comes after the participant has stopped. If it was never admitted, its store need not become a shard.
+func (s *Shard) UndoSplit(ctx context.Context) error {
 	if s == nil || !s.wasWhole.Load() || s.tenure.Load() != 0 {
 		return nil
 	} else if direct, ok := s.store.(shard.DirectStore); ok { // any other may have replicas that were
@@ -177,25 +179,8 @@ func (s *sharding) undoSplit(ctx context.Context) error {
 	return nil
 }
 
-// noteTenure is called in a turn, before any work of that turn can begin.
-func (p *Participant) noteTenure() {
-	if p.sharding == nil {
-		return
-	}
-	generation, admitted := p.machine.Generation()
-	if s := p.sharding; admitted && s.tenure.Load() != generation+1 {
-		if s.tenure.Swap(generation+1) == 0 {
-			close(s.told)
-		}
-		select {
-		case s.risen <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// noteBegun comes before each use of some work, and so before its first fence.
-func (s *sharding) noteBegun(w *openWork) {
+// NoteBegun comes before each use of some work, and so before its first fence.
+func (s *Shard) NoteBegun(w *heldWork) {
 	if s != nil {
 		w.Tenure.CompareAndSwap(0, s.tenure.Load())
 	}
@@ -203,25 +188,14 @@ func (s *sharding) noteBegun(w *openWork) {
 
 var errStarting = fmt.Errorf("%w: the shard is still starting", api.ErrConflict)
 
-// adviceOnShards explains a rival that is this very store, on the other side of becoming a shard. Otherwise it returns "".
-func (p *Participant) adviceOnShards(b protocol.Binding) string {
-	switch {
-	case p.sharding == nil && uint64(b.Store) == p.storeID.Load()^shardedMask:
-		return fmt.Sprintf("%q has shards: start this process with the same %s as its other replicas", b.Service, shard.Variable)
-	case p.sharding != nil && uint64(b.Store) == p.storeID.Load():
-		return fmt.Sprintf("%q has no shards yet. To make this store the first, and stop every replica that is not told so, start it with %s=%d", b.Service, shard.Variable, b.Generation+1)
-	}
-	return ""
-}
-
-func (s *sharding) self() shard.Self {
+func (s *Shard) self() shard.Self {
 	self := s.initial
 	self.Tenure = s.tenure.Load()
 	self.Restores = s.joins.Load() + uint32(max(self.Tenure, s.initial.Tenure)-s.initial.Tenure)
 	return self
 }
 
-func (s *sharding) decode(b []byte) (shard.Record, error) {
+func (s *Shard) decode(b []byte) (shard.Record, error) {
 	r, err := shard.DecodeRecord(b)
 	if err == nil && r.Holder != s.initial.Holder {
 		err = fmt.Errorf("%w: it belongs to another shard, and each needs a store of its own", api.ErrWrongStore)
@@ -230,12 +204,12 @@ func (s *sharding) decode(b []byte) (shard.Record, error) {
 	return r, err
 }
 
-func (s *sharding) doubts(record []byte) bool {
+func (s *Shard) doubts(record []byte) bool {
 	r, err := s.decode(record)
 	return err == nil && s.self().Doubts(r)
 }
 
-func (s *sharding) table(ctx context.Context) (*shard.Table, error) {
+func (s *Shard) table(ctx context.Context) (*shard.Table, error) {
 	records, err := s.store.ReadSlots(ctx)
 	if err != nil {
 		return nil, err
@@ -254,8 +228,8 @@ func (s *sharding) table(ctx context.Context) (*shard.Table, error) {
 	return t, nil
 }
 
-// fence lets work use a slot, or says why not. A service that is not a shard has every key.
-func (s *sharding) fence(ctx context.Context, work api.Work, slot shard.Slot) error {
+// Fence lets work use a slot, or says why not. A service that is not a shard has every key.
+func (s *Shard) Fence(ctx context.Context, work api.Work, slot shard.Slot) error {
 	if s == nil {
 		return nil
 	}
@@ -263,7 +237,7 @@ func (s *sharding) fence(ctx context.Context, work api.Work, slot shard.Slot) er
 	return err
 }
 
-func (s *sharding) share(ctx context.Context, work api.Work, slot shard.Slot) (r shard.Record, err error) {
+func (s *Shard) share(ctx context.Context, work api.Work, slot shard.Slot) (r shard.Record, err error) {
 	if !slot.Valid() {
 		return r, shard.ErrNoKey
 	} else if s.tenure.Load() == 0 {
@@ -293,12 +267,11 @@ func slotsOf(work api.Work) (shard.Tx, error) {
 }
 
 // FenceCall is the fence for a call that has joined. If it fails, intact says whether the work can go on without the call.
-func (h *Host) FenceCall(ctx context.Context, call *OpenCall, work api.Work, slot shard.Slot) (intact bool, err error) {
-	s := h.p.sharding
+func (s *Shard) FenceCall(ctx context.Context, w *heldWork, work api.Work, slot shard.Slot) (intact bool, err error) {
 	if s == nil {
 		return true, nil
 	}
-	use := s.useOf(call.Work)
+	use := s.useOf(w)
 	use.mu.Lock()
 	defer use.mu.Unlock()
 	if slices.ContainsFunc(use.joined, func(x sharedSlot) bool { return x.slot == slot }) {
@@ -312,9 +285,9 @@ func (h *Host) FenceCall(ctx context.Context, call *OpenCall, work api.Work, slo
 	return err == nil || redirected || err == shard.ErrNoKey || err == shard.ErrDoubt, err
 }
 
-// refence comes just before work is prepared. Joined calls may overlap, so the lock that one took may have gone
+// Refence comes just before work is prepared. Joined calls may overlap, so the lock that one took may have gone
 // with another's savepoint. Every move leaves its name in the record, so one that is unchanged has been open throughout.
-func (s *sharding) refence(ctx context.Context, w *openWork, work func() (api.Work, error)) error {
+func (s *Shard) Refence(ctx context.Context, w *heldWork, work func() (api.Work, error)) error {
 	if s == nil {
 		return nil
 	}
@@ -339,7 +312,7 @@ func (s *sharding) refence(ctx context.Context, w *openWork, work func() (api.Wo
 	return nil
 }
 
-func (s *sharding) useOf(w *openWork) *slotUse {
+func (s *Shard) useOf(w *heldWork) *slotUse {
 	use, had := s.uses.LoadOrStore(w, new(slotUse))
 	if !had {
 		context.AfterFunc(w.Context(), func() { s.uses.Delete(w) })
@@ -347,30 +320,8 @@ func (s *sharding) useOf(w *openWork) *slotUse {
 	return use.(*slotUse)
 }
 
-// tellTable answers a question about the slots. A service that is not a shard finds nothing.
-func (h *Host) tellTable() (reply steps.Reply, err error) {
-	if h.p.sharding == nil {
-		return reply, nil
-	} else if h.p.sharding.tenure.Load() == 0 {
-		return reply, errors.New("its store is still being checked")
-	}
-	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
-	defer cancel()
-	err = h.p.guard(func() error {
-		t, err := h.p.sharding.table(ctx)
-		if err == nil {
-			reply = steps.Reply{Found: true, Value: t.Encode()}
-		}
-		return err
-	})
-	return reply, err
-}
-
-// IsShard reports whether the participant is one.
-func (h *Host) IsShard() bool { return h.p.sharding != nil }
-
-// checkAtRest fails if the store may have rows that another shard has too. It returns how many shards the store knows to have had slots.
-func (s *sharding) checkAtRest(ctx context.Context) (shards int, _ error) {
+// CheckAtRest fails if the store may have rows that another shard has too. It returns how many shards the store knows to have had slots.
+func (s *Shard) CheckAtRest(ctx context.Context) (shards int, _ error) {
 	if s == nil {
 		return 1, nil
 	} else if s.tenure.Load() == 0 {

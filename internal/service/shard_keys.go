@@ -22,33 +22,12 @@ const (
 	slotBytes  = 2
 )
 
-// keyClaims returns the names of a key's two claims. In a shard they begin alike, and so move together.
-func (h *Host) keyClaims(service, key string) (first, record api.ClaimKey) {
-	service = shard.Service(service)
-	if first, record = api.NewClaimKey('k', service, key), recordKey(service, key); h.p.sharding != nil {
-		copy(record[copy(record[:], first[:slotBytes]):], recordMark)
-	}
-	return first, record
-}
-
-// recall returns the record of a key that was committed before the service had shards. The first shard keeps both
-// its claims until they expire. It needs no fence, since the slot's owner has said that the key is taken.
-func (h *Host) recall(ctx context.Context, work api.Work, service, key, client string) (kept []byte, found bool, err error) {
-	owner, found, err := work.Claim(ctx, api.NewClaimKey('k', service, key), nil)
-	if !found {
-		return nil, false, err
-	} else if !h.maySee(client, owner) {
-		return nil, false, errAnothersKey
-	}
-	return work.Claim(ctx, recordKey(service, key), nil)
-}
-
 // movesWithSlot is true of both claims of every key, though not of those alone. Results stay with their parts, since
 // a record names the shards that have them.
 func movesWithSlot(claim shard.Row) bool {
 	return len(claim.Key) == len(api.ClaimKey{}) &&
 		(len(claim.Value) == 0 || string(claim.Value) == protocol.ShortIDPrefix || // which `keelwright upgrade-store` makes of an empty one
-			bytes.HasPrefix(claim.Value, []byte(ownedBy)) || bytes.HasPrefix(claim.Key[slotBytes:], []byte(recordMark)))
+			bytes.HasPrefix(claim.Value, []byte(api.OwnedBy)) || bytes.HasPrefix(claim.Key[slotBytes:], []byte(recordMark)))
 }
 
 // exportKeys returns the next claims of some slots' keys, and the cursor for the rest.
@@ -64,4 +43,11 @@ func exportKeys(ctx context.Context, tx shard.Tx, slots shard.Range, cursor []by
 	}
 	next = claims[len(claims)-1].Key
 	return slices.DeleteFunc(claims, func(c shard.Row) bool { return !movesWithSlot(c) }), next, nil
+}
+
+// RecordBeside renames a key's record, so that it is in the slot of the key's first claim.
+func RecordBeside(first, record api.ClaimKey) api.ClaimKey {
+	n := copy(record[:], first[:slotBytes])
+	copy(record[n:], recordMark)
+	return record
 }

@@ -10,7 +10,7 @@ import (
 
 func TestAKeyMovesWithItsSlotWhicheverReleaseCommittedIt(t *testing.T) {
 	key := api.NewClaimKey('k', "billing", "order-7")
-	for from, value := range map[string]string{"an upgraded store": protocol.ShortIDPrefix, "before keys had owners": "", "today": ownedBy + "desk"} {
+	for from, value := range map[string]string{"an upgraded store": protocol.ShortIDPrefix, "before keys had owners": "", "today": api.OwnedBy + "desk"} {
 		if !movesWithSlot(shard.Row{Key: key[:], Value: []byte(value)}) {
 			t.Errorf("a key from %s stays behind, so its slot's new owner would commit it again", from)
 		}

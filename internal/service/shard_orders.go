@@ -20,9 +20,8 @@ const (
 	keysCursor = 'k'
 )
 
-// obey carries out an order within some work, and returns the step's result.
-func (h *Host) obey(ctx context.Context, w *openWork, work api.Work, client string, data []byte) ([]byte, error) {
-	s := h.p.sharding
+// Obey carries out an order within some work, and returns the step's result.
+func (s *Shard) Obey(ctx context.Context, w *heldWork, work api.Work, client string, data []byte) ([]byte, error) {
 	switch {
 	case s == nil:
 		return nil, api.Declined("the service has no shards: start it with " + shard.Variable + "=1")
@@ -40,25 +39,25 @@ func (h *Host) obey(ctx context.Context, w *openWork, work api.Work, client stri
 	// A page may be longer than a step can carry, so the work keeps it from one piece to the next.
 	switch use := s.useOf(w); o.Op {
 	case shard.Close:
-		if err := s.unfenced.drain(ctx, h.p); err != nil {
+		if err := s.unfenced.drain(ctx, s); err != nil {
 			return nil, err
 		} else if err := awaitEvents(ctx, tx); err != nil { // so that the slots stay open while the relay is behind
 			return nil, err
 		}
 		fallthrough
 	case shard.Receive:
-		if err := s.guardRows(h.p, guardWait); err != nil {
+		if err := s.guardRows(guardWait); err != nil {
 			return nil, err
 		}
 	case shard.Settle: // the backup may be from before the first move
-		if err := s.unfenced.shutOut(h.p); err != nil {
+		if err := s.unfenced.shutOut(s); err != nil {
 			return nil, err
-		} else if err := h.p.noteForsaken(ctx, o.Head); err != nil {
+		} else if err := s.noteForsaken(ctx, o.Head); err != nil {
 			return nil, err
 		}
 	case shard.Keep:
 		if o.Move == shard.Emptied {
-			if err := h.p.noteEmptied(ctx, o.More); err != nil {
+			if err := s.noteEmptied(ctx, o.More); err != nil {
 				return nil, err
 			}
 		}
@@ -66,7 +65,7 @@ func (h *Host) obey(ctx context.Context, w *openWork, work api.Work, client stri
 		if o.Offset == 0 {
 			use.page, err = s.change(ctx, tx, o)
 			// The target will call every key free that is in no page, so this waits for all that such an answer does.
-			err = cmp.Or(err, h.p.failovers.vouch())
+			err = cmp.Or(err, s.server.Vouch())
 		}
 		piece := use.page[min(int(o.Offset), len(use.page)):]
 		return piece[:min(len(piece), shard.PieceBytes)], err
@@ -82,7 +81,7 @@ func (h *Host) obey(ctx context.Context, w *openWork, work api.Work, client stri
 }
 
 // change checks an order against the slots' records, and changes them together with the data.
-func (s *sharding) change(ctx context.Context, tx shard.Tx, o shard.Order) (result []byte, err error) {
+func (s *Shard) change(ctx context.Context, tx shard.Tx, o shard.Order) (result []byte, err error) {
 	saved, err := tx.Lock(ctx, o.Range)
 	if err != nil {
 		return nil, err

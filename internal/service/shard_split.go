@@ -12,8 +12,6 @@ import (
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/protocol/identity"
-	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // unfencedParts stands in for the drain of parts that a replica from before the split has prepared, or still may. Those share
@@ -27,22 +25,22 @@ type unfencedParts struct {
 	left     []protocol.Part
 }
 
-func (u *unfencedParts) drain(ctx context.Context, p *Participant) error {
+func (u *unfencedParts) drain(ctx context.Context, s *Shard) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	// A part in doubt would make each attempt fail, and the service's other work waits behind an attempt.
-	if err := u.ended(ctx, p); err != nil {
+	if err := u.ended(ctx, s); err != nil {
 		return err
-	} else if err := u.shutOutLocked(p); err != nil {
+	} else if err := u.shutOutLocked(s); err != nil {
 		return err
 	}
-	return u.ended(ctx, p)
+	return u.ended(ctx, s)
 }
 
-func (u *unfencedParts) shutOut(p *Participant) error {
+func (u *unfencedParts) shutOut(s *Shard) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.shutOutLocked(p)
+	return u.shutOutLocked(s)
 }
 
 // shutOutWait is how long an order waits for an attempt. That may be waiting for the order's own work, so it must outlive that.
@@ -50,55 +48,15 @@ const shutOutWait = 50 * time.Millisecond
 
 var errShuttingOut = errors.New("it is shutting out any replica from before the split")
 
-func (u *unfencedParts) shutOutLocked(p *Participant) error {
-	if u.shut || p.sharding.initial.Shard > 0 { // only the first has been a service without shards
+func (u *unfencedParts) shutOutLocked(s *Shard) error {
+	if u.shut || s.initial.Shard > 0 { // only the first has been a service without shards
 		return nil
 	}
-	err := u.shutting.attempt(p, p.sharding.store.ShutOutReplicas, shutOutWait, errShuttingOut)
+	err := u.shutting.attempt(s, s.store.ShutOutReplicas, shutOutWait, errShuttingOut)
 	if err != errShuttingOut {
 		u.shut, u.listed = err == nil, false
 	}
 	return err
-}
-
-// splitMark tells a store's other services that it is a shard, at less cost than a reading of its slots.
-var splitMark = identity.NamedMark("a shard", 1)
-
-// neighbourInterval is how often a service looks whether another has made their store a shard.
-const neighbourInterval = 5 * time.Second
-
-// watchForNeighbour runs until that has happened, or its context ends.
-func (p *Participant) watchForNeighbour(ctx context.Context) {
-	for _, shared := p.cfg.Shards.(shard.SharedStore); shared; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(neighbourInterval):
-		}
-		_ = p.guard(func() error { // a store that fails is reported by the reviews
-			if split, err := p.hasMark(ctx, splitMark); !split {
-				return err
-			}
-			records, err := p.cfg.Shards.ReadSlots(ctx)
-			p.spareNeighbours(records)
-			shared = len(records) == 0
-			return err
-		})
-	}
-}
-
-// spareNeighbours keeps our services from being shut out with the replicas of the one whose slots these are.
-func (p *Participant) spareNeighbours(records [][]byte) {
-	store, shared := p.cfg.Shards.(shard.SharedStore)
-	if !shared || len(records) == 0 {
-		return
-	}
-	r, err := shard.DecodeRecord(records[0])
-	for _, service := range p.profile.Identity.Services {
-		if _, isHolder := r.HolderIn(service); err == nil && !isHolder {
-			store.SpareNeighbour(service)
-		}
-	}
 }
 
 // guardWait is long enough for an order to see that the guard is there, as it usually is.
@@ -106,8 +64,8 @@ const guardWait = time.Second
 
 var errGuarding = errors.New("it is waiting for the transactions that use its tables, so that it can guard them")
 
-func (s *sharding) guardRows(p *Participant, wait time.Duration) error {
-	return s.guarding.attempt(p, s.store.GuardRows, wait, errGuarding)
+func (s *Shard) guardRows(wait time.Duration) error {
+	return s.guarding.attempt(s, s.store.GuardRows, wait, errGuarding)
 }
 
 // A lockingChange is one to a store's tables, which waits for the transactions that use them, while new ones wait behind it.
@@ -121,7 +79,7 @@ type lockingChange struct {
 const changeRest = 15 * time.Second
 
 // attempt returns unfinished if the change has not ended within the wait. It goes on, and a later call reports it.
-func (c *lockingChange) attempt(p *Participant, change func(context.Context) error, wait time.Duration, unfinished error) error {
+func (c *lockingChange) attempt(s *Shard, change func(context.Context) error, wait time.Duration, unfinished error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.gaveUpAt) < changeRest {
@@ -129,7 +87,7 @@ func (c *lockingChange) attempt(p *Participant, change func(context.Context) err
 	} else if c.result == nil {
 		result := make(chan error, 1)
 		c.result = result
-		go func() { result <- p.guard(func() error { return change(p.ctx) }) }()
+		go func() { result <- s.server.Guard(func() error { return change(s.running) }) }()
 	}
 	select {
 	case err := <-c.result:
@@ -143,11 +101,11 @@ func (c *lockingChange) attempt(p *Participant, change func(context.Context) err
 }
 
 // ended fails until the parts that were held at its first call have ended.
-func (u *unfencedParts) ended(ctx context.Context, p *Participant) error {
+func (u *unfencedParts) ended(ctx context.Context, s *Shard) error {
 	if u.listed && len(u.left) == 0 {
 		return nil
 	}
-	now, err := p.held(ctx)
+	now, err := s.server.Held(ctx)
 	if err != nil {
 		return err
 	} else if u.listed {

@@ -22,22 +22,17 @@ const (
 	abandonedAfter = 10 * time.Second
 )
 
-// A slotKeeper remembers what one round of keepSlots leaves for the next.
+// A slotKeeper remembers what one round of KeepSlots leaves for the next.
 type slotKeeper struct {
-	*sharding
-	p           *Participant
+	*Shard
 	warned      string // the latest warning
 	serves      bool   // it has slots, and none is in doubt. Any other shard is not ready until it refuses every write
 	closedSince map[shard.Record]time.Time
 }
 
-// keepSlots runs until its context ends. It never stops looking, since a restored part that commits late can open a slot in an old tenure.
-func (p *Participant) keepSlots(ctx context.Context) {
-	if p.sharding == nil {
-		p.watchForNeighbour(ctx)
-		return
-	}
-	for k := (slotKeeper{sharding: p.sharding, p: p}); ; {
+// KeepSlots runs until its context ends. It never stops looking, since a restored part that commits late can open a slot in an old tenure.
+func (s *Shard) KeepSlots(ctx context.Context) {
+	for k := (slotKeeper{Shard: s}); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -46,34 +41,34 @@ func (p *Participant) keepSlots(ctx context.Context) {
 		}
 		if k.tenure.Load() == 0 {
 			if k.isNew {
-				_ = k.guardRows(p, guardWait) // for a table that has been made since. The first round reports a failure
+				_ = k.guardRows(guardWait) // for a table that has been made since. The first round reports a failure
 			}
 			continue
 		}
-		err := p.guard(func() error { return k.round(ctx) })
+		err := s.server.Guard(func() error { return k.round(ctx) })
 		if err == nil {
 			k.warned = ""
 		} else if ctx.Err() == nil && err.Error() != k.warned {
 			k.warned = err.Error()
-			p.logger.Warn("the shard could not update its slots, or guard their rows; trying again", "err", err)
+			s.logger.Warn("the shard could not update its slots, or guard their rows; trying again", "err", err)
 		}
 		if (err == nil || k.serves || errors.As(err, new(shard.NothingToGuard))) && !k.kept.Swap(true) {
-			p.runner.Turn(nil) // in which it may say that it is ready
+			s.server.Wake() // in which it may say that it is ready
 		}
 	}
 }
 
-// isKept reports whether the participant may say that it is ready, and so that other writers may use a restored store.
-func (s *sharding) isKept() bool { return s == nil || s.kept.Load() }
+// IsKept reports whether the participant may say that it is ready, and so that other writers may use a restored store.
+func (s *Shard) IsKept() bool { return s == nil || s.kept.Load() }
 
 // newShardWait is how long a statement waits for a new shard's guard.
 const newShardWait = 10 * time.Second
 
 var errUnguarded = errors.New("the statement was not sent, since this new shard cannot refuse the other shards' rows until the acceptors have admitted it, and its tables are guarded")
 
-// guardIfNew comes before the participant starts, so that the program's other connections cannot write to a new shard. It passes over a store that has
+// GuardIfNew comes before the participant starts, so that the program's other connections cannot write to a new shard. It passes over a store that has
 // been used: if that was given a shard's name by mistake, and is refused, it must not be left with guards that stop all its writers.
-func (s *sharding) guardIfNew(ctx context.Context, names []string) (err error) {
+func (s *Shard) GuardIfNew(ctx context.Context) (err error) {
 	if s == nil || s.initial.Shard == 0 {
 		return nil
 	}
@@ -96,7 +91,7 @@ func (s *sharding) guardIfNew(ctx context.Context, names []string) (err error) {
 			}
 			s.isNew = true
 		}
-		if err := s.store.InitSlots(ctx, names[0], s.initial.Initial().Encode()); err != nil {
+		if err := s.store.InitSlots(ctx, s.name, s.initial.Initial().Encode()); err != nil {
 			return err
 		} else if err := s.store.GuardRows(ctx); !errors.As(err, new(shard.NothingToGuard)) {
 			return err
@@ -112,7 +107,7 @@ func (s *sharding) guardIfNew(ctx context.Context, names []string) (err error) {
 }
 
 // isSurelyOld does not wait long for the slots, since maintenance of their table may be waiting for a part that this shard holds.
-func (s *sharding) isSurelyOld(ctx context.Context, store shard.OpenStore) bool {
+func (s *Shard) isSurelyOld(ctx context.Context, store shard.OpenStore) bool {
 	soon, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if had, err := s.hasHadSlot(soon); err == nil {
@@ -126,7 +121,7 @@ func (s *sharding) isSurelyOld(ctx context.Context, store shard.OpenStore) bool 
 const newShardAttempts = 5
 
 // hasHadSlot implies that the tables have been guarded, since no slot moves to a shard that is not.
-func (s *sharding) hasHadSlot(ctx context.Context) (bool, error) {
+func (s *Shard) hasHadSlot(ctx context.Context) (bool, error) {
 	records, err := s.store.ReadSlots(ctx)
 	return slices.ContainsFunc(records, func(record []byte) bool {
 		r, _ := shard.DecodeRecord(record)
@@ -135,9 +130,8 @@ func (s *sharding) hasHadSlot(ctx context.Context) (bool, error) {
 }
 
 // AwaitGuard comes before a statement outside any transaction. At a shard that has never had a slot, it waits until the tables are guarded.
-// That takes the admission, since [sharding.guardIfNew] may have passed over the store, or found no table.
-func (p *Participant) AwaitGuard(ctx context.Context) error {
-	s := p.sharding
+// That takes the admission, since [Shard.GuardIfNew] may have passed over the store, or found no table.
+func (s *Shard) AwaitGuard(ctx context.Context) error {
 	if s == nil || s.initial.Shard == 0 || s.guarded.Load() {
 		return nil
 	}
@@ -148,8 +142,8 @@ func (p *Participant) AwaitGuard(ctx context.Context) error {
 		return nil
 	}
 	for giveUp := time.After(newShardWait); ; {
-		if s.isKept() {
-			switch err := s.guardRows(p, guardWait); {
+		if s.IsKept() {
+			switch err := s.guardRows(guardWait); {
 			case err == nil:
 				s.guarded.Store(true)
 				return nil
@@ -162,8 +156,8 @@ func (p *Participant) AwaitGuard(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return errors.Join(errUnguarded, ctx.Err())
-		case <-p.done:
-			return errors.Join(errUnguarded, p.err)
+		case <-s.server.Stopped():
+			return errors.Join(errUnguarded, s.server.Wait())
 		case <-giveUp:
 			return errUnguarded
 		case <-time.After(10 * time.Millisecond):
@@ -196,11 +190,11 @@ func (k *slotKeeper) round(ctx context.Context) error {
 		return err
 	}
 	// A migration may add or rebuild a table at any time. The store gives up long before this wait ends.
-	return errors.Join(err, k.p.renewStamp(ctx), k.guardRows(k.p, time.Minute))
+	return errors.Join(err, k.renewStamp(ctx), k.guardRows(time.Minute))
 }
 
 // rewrite gives records other phases, outside any transaction. One that has changed since it was read is left alone.
-func (s *sharding) rewrite(ctx context.Context, phaseFor func(shard.Record) (_ shard.Phase, wanted bool)) error {
+func (s *Shard) rewrite(ctx context.Context, phaseFor func(shard.Record) (_ shard.Phase, wanted bool)) error {
 	records, failed := s.store.ReadSlots(ctx)
 	for first, end := 0, 0; first < len(records); first = end {
 		for end < len(records) && bytes.Equal(records[first], records[end]) {
