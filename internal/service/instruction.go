@@ -13,6 +13,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/host"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -83,7 +84,7 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 			return "", err
 		}
 		if stamp != nil {
-			if err := h.claimAnew(ctx, work, StampKey(req.Part), stamp); err != nil {
+			if err := h.claimAnew(ctx, work, host.StampKey(req.Part), stamp); err != nil {
 				return "", err
 			}
 		}
@@ -195,7 +196,7 @@ func (h *Host) keyClaims(service, key string) (first, record api.ClaimKey) {
 	service = shard.Service(service)
 	first, record = api.NewClaimKey('k', service, key), recordKey(service, key)
 	if h.p.sharding != nil {
-		record = RecordBeside(first, record)
+		record = host.RecordBeside(first, record)
 	}
 	return first, record
 }

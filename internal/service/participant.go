@@ -20,6 +20,7 @@ import (
 	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/setup"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/host"
 	"github.com/keelwright/keelwright/internal/spare"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/workerpool"
@@ -92,7 +93,7 @@ type Participant struct {
 	offers    offers
 	recorder  Recorder
 	aborts    abortNotes
-	sharding  *Shard // nil unless it is a shard
+	sharding  *host.Shard // nil unless it is a shard
 
 	// A store may look most carefully below the floors that it was last given, so no mark comes between a
 	// review's Forget and its Held.

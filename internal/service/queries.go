@@ -9,6 +9,7 @@ import (
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/host"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -140,7 +141,7 @@ func (h *Host) answerApplied(q *steps.Query) {
 	}
 	route := h.queries.End(q)
 	switch {
-	case err == ErrMovedAndLost:
+	case err == host.ErrMovedAndLost:
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: q.Part.Service, Reason: err.Error()}))
 		return
 	case errors.Is(err, api.ErrLost):
@@ -162,7 +163,7 @@ func (h *Host) answerApplied(q *steps.Query) {
 
 func (h *Host) readStamp(q *steps.Query) ([]byte, error) {
 	stamp, err := h.read(q.Client, q.Part.Service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
-		return work.Claim(ctx, StampKey(publicPart(q.Part)), nil)
+		return work.Claim(ctx, host.StampKey(publicPart(q.Part)), nil)
 	})
 	return stamp.Value, err
 }

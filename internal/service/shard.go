@@ -13,6 +13,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/host"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -20,7 +21,7 @@ import (
 const neverSharded = "never"
 
 // newSharding returns nil for a service that is not a shard.
-func newSharding(cfg *ParticipantConfig, names []string) (*Shard, error) {
+func newSharding(cfg *ParticipantConfig, names []string) (*host.Shard, error) {
 	since, err := givenOrSet(cfg.ShardedSince, shard.Variable)
 	if os.Getenv(shard.Variable) == neverSharded {
 		err = nil
@@ -34,7 +35,7 @@ func newSharding(cfg *ParticipantConfig, names []string) (*Shard, error) {
 	case cfg.Shards == nil || cfg.Work == nil:
 		return nil, fmt.Errorf("%w: this kind of store cannot be a shard: use package embedded, postgres or mysql", api.ErrInvalid)
 	}
-	return NewShard(cfg.Shards, names[0], since), nil
+	return host.NewShard(cfg.Shards, names[0], since), nil
 }
 
 // shardedMask tells a shard's store from the same store before it was one. So the acceptors turn away every process

@@ -12,12 +12,13 @@ type bug struct {
 type edit struct{ pkg, old, new string }
 
 const (
-	protocol = "internal/protocol"
-	log      = "internal/storage/wal"
-	store    = "store/embedded"
-	steps    = "internal/steps"
-	client   = "internal/client"
-	service  = "internal/service"
+	protocol  = "internal/protocol"
+	log       = "internal/storage/wal"
+	store     = "store/embedded"
+	steps     = "internal/steps"
+	client    = "internal/client"
+	shardHost = "internal/shard/host"
+	service   = "internal/service"
 )
 
 var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs)

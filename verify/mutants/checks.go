@@ -45,7 +45,7 @@ var checks = []check{
 	{"SDK's steps", []string{steps, service, client}, false, goTest("internal/apitest", "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"model of shards", []string{shard}, false, goTest("verify/model/shards", "TestTheRulesKeepThePromises")},
 	{"generations", []string{shard}, false, goTest(shard, "TestARepairOpensASlot.*")},
-	{"moves of slots", []string{service, store, shard}, false, goTest("verify/e2e/shards", "TestARepairKeepsTheRowsOfADisk.*|TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
+	{"moves of slots", []string{shardHost, service, store, shard}, false, goTest("verify/e2e/shards", "TestARepairKeepsTheRowsOfADisk.*|TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
 	{"pasts of shards", []string{shard}, false, goTest("verify/e2e/shards", "TestABackupFromAnother.*|TestAShardThatGivesWay.*|TestAFormerOwnerThatIsRestoredFromAn.*|TestARestoredLeftoverIsKept.*|TestAfterGrowingTwice.*")},
 	{"whole services", []string{protocol}, false, goTest("verify/e2e/shards", "TestAnEmptyStoreDoesNotReplace.*")},
 	{"old clients", []string{protocol}, false, goTest("internal/protocol/acceptor", "TestAClientFromBeforeShards.*")},

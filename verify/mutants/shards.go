@@ -41,7 +41,7 @@ var shardBugs = []bug{
 		{store, "if !seeded || err != nil {", "if !seeded || true {"},
 	}},
 	{"keys-stay-behind", "A slot moves without its idempotency keys.", []edit{
-		{service, "return !movesWithSlot(c)", "return true"},
+		{shardHost, "return !movesWithSlot(c)", "return true"},
 	}},
 	{"switch-of-another-move", "A shard takes the orders of a move that has been given up.", []edit{
 		{shard, "return r.Phase == p && r.Move == o.Move && r.Position == o.Position", "return r.Phase == p"},
@@ -50,7 +50,7 @@ var shardBugs = []bug{
 		{shard, "ok = r.Phase.Owned() && r.Move == o.Move", "ok = r.Move == o.Move"},
 	}},
 	{"unfenced-part-not-drained", "A slot moves while a part from before the split is held.", []edit{
-		{service, "now, true; len(now) > 0 {", "now, true; false {"},
+		{shardHost, "now, true; len(now) > 0 {", "now, true; false {"},
 	}},
 	{"restored-shard-serves", "A restored shard serves the slots that its backup had.", []edit{
 		{shard, "return r.Phase == Doubted || r.Phase.Owned() && r.Tenure != s.Tenure", "return false"},

@@ -1,6 +1,6 @@
 // Safety: a mistake in this file can give a wrong answer.
 
-package service
+package host
 
 import (
 	"cmp"

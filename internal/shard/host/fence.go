@@ -1,6 +1,7 @@
 // Safety: a mistake in this file can give a wrong answer.
 
-package service
+// Package host is a service's side of package shard: the fence around its slots, and its part in a move.
+package host
 
 import (
 	"cmp"
@@ -56,7 +57,7 @@ type Shard struct {
 
 	inDoubt atomic.Bool // some slot was, in its last
 
-	stamp    atomic.Uint32 // see shard_losses.go
+	stamp    atomic.Uint32 // see losses.go
 	wasWhole atomic.Bool   // if its store had no slots when it started
 
 	unfenced unfencedParts
