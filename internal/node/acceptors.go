@@ -65,7 +65,6 @@ func (n *Node) rejectReplaced(p transport.Peer, cert *x509.Certificate, id pki.I
 		n.credentials[p] = &peerCredential{cert: cert, shown: n.own}
 	}
 	if _, isAcceptor := n.machine.(selectiveDialer); n.keepOne(id, p) && isAcceptor {
-		n.bulk.Add(n.layout)
-		n.Endpoint.Send(p, n.bulk.Finish(nil))
+		n.Endpoint.Send(p, n.alone(n.versionOf(p), n.layout))
 	}
 }

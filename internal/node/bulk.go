@@ -24,8 +24,7 @@ type bulkMessage struct {
 var bulkSeed = maphash.MakeSeed()
 
 func (n *Node) sendBulk(o *outbox, m protocol.Message) {
-	n.bulk.Add(m)
-	envelope := n.bulk.Finish(nil)
+	envelope := n.alone(o.version, m)
 	if len(envelope) <= transport.MaxUnfragmented {
 		n.Endpoint.Send(o.peer, envelope) // most lists of a quiet cluster are empty
 		return
@@ -38,4 +37,11 @@ func (n *Node) sendBulk(o *outbox, m protocol.Message) {
 		q.queued = append(q.queued, bulkMessage{hash, q.bytes})
 		n.Endpoint.SendBulk(o.peer, envelope)
 	}
+}
+
+// alone returns an envelope of one message.
+func (n *Node) alone(v protocol.Version, m protocol.Message) []byte {
+	n.bulk.SetVersion(v)
+	n.bulk.Add(m)
+	return n.bulk.Finish(nil)
 }

@@ -28,6 +28,7 @@ const (
 // An Identity is who a peer has proved to be.
 type Identity struct {
 	Role     Role
+	Version  Version  // that the session's handshake agreed on, or 0 for the latest; see [Identity.Speaks]
 	Member   Member   // of an acceptor
 	Services []string // those that a participant serves, or that a client may address (none: all)
 

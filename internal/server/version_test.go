@@ -15,10 +15,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/storage/archive"
 	"github.com/keelwright/keelwright/internal/storage/wal"
-	"github.com/keelwright/keelwright/internal/wire"
 )
 
 // What a later release wrote must not pass for damage, which the server would set aside.
@@ -31,7 +31,7 @@ func TestAnUnknownFormatStopsTheServer(t *testing.T) {
 		"label": {func(dir string) error { return relabel(dir, 99) }, "format 99"},
 		"log record": {func(dir string) error {
 			log := must(wal.Open(vfs.Default, filepath.Join(dir, "log"), wal.Options{}, func(uint64, []byte) error { return nil }))
-			log.Append([]byte{wire.Version + 1})
+			log.Append([]byte{byte(protocol.LatestVersion) + 1})
 			_, err := log.Sync()
 			return errors.Join(err, log.Close())
 		}, "unknown format version"},
@@ -40,7 +40,7 @@ func TestAnUnknownFormatStopsTheServer(t *testing.T) {
 		}, "the trust list has version 2"},
 		"archive": {func(dir string) error {
 			lists := must(archive.Open(vfs.Default, filepath.Join(dir, "archive")))
-			return errors.Join(lists.Put(0, 0, []byte{wire.Version + 1}), lists.Flush(), lists.Close())
+			return errors.Join(lists.Put(0, 0, []byte{byte(protocol.LatestVersion) + 1}), lists.Flush(), lists.Close())
 		}, "unknown format version"},
 	} {
 		g := found(t)

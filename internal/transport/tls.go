@@ -15,13 +15,24 @@ const exporterLabel = "EXPORTER-keelwright-transport"
 // data ever crosses the TLS connection: it only authenticates and agrees a secret.
 type tlsHandshaker struct{ config *tls.Config }
 
-func newTLSHandshaker(config *tls.Config) tlsHandshaker {
+func newTLSHandshaker(config *tls.Config, protocols []string) tlsHandshaker {
 	if config == nil {
 		panic("transport: Config needs TLS or a Handshaker")
 	}
 	config = config.Clone()
 	config.MinVersion = tls.VersionTLS13
 	config.SessionTicketsDisabled = true
+	config.NextProtos = protocols
+	if forClient := config.GetConfigForClient; forClient != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			chosen, err := forClient(hello)
+			if chosen != nil {
+				chosen = chosen.Clone()
+				chosen.NextProtos = protocols
+			}
+			return chosen, err
+		}
+	}
 	return tlsHandshaker{config}
 }
 
@@ -65,7 +76,7 @@ func (h *tlsHandshake) Step(flight []byte) (next []byte, keys *Keys, err error) 
 	if len(state.PeerCertificates) == 0 {
 		return nil, nil, errors.New("the peer showed no certificate")
 	}
-	keys = &Keys{Peer: state.PeerCertificates[0]}
+	keys = &Keys{Peer: state.PeerCertificates[0], Protocol: state.NegotiatedProtocol}
 	secret, err := state.ExportKeyingMaterial(exporterLabel, nil, len(keys.Secret))
 	if err != nil {
 		return nil, nil, err

@@ -12,6 +12,9 @@ import (
 type codec struct {
 	buf      []byte
 	reading  bool
+	v5       bool // see v5.go
+	lossy    bool // version 5 had no room for something that was written
+	optional bool // the reader is in [codec.added]
 	saving   bool // what is written goes to disk
 	failed   bool
 	names    map[string]interned
@@ -19,7 +22,8 @@ type codec struct {
 	items    int // the messages and list items that have been read
 	maxItems int // or 0 for any number
 
-	tagAt    int // of the message being written
+	tagAt    int  // of the message being written
+	framed   bool // the message is in a frame
 	same     bool
 	traced   bool // the tag announced a span, which has yet to be read
 	epoch    protocol.Epoch
@@ -29,8 +33,21 @@ type codec struct {
 const (
 	sameEpoch = 0x80
 	traced    = 0x40
+	tagFlags  = sameEpoch | traced
 	maxNames  = 1 << 14
 )
+
+// An end is how far a writer has got.
+type end struct {
+	length   int
+	epoch    protocol.Epoch
+	hasEpoch bool
+}
+
+func (c *codec) end() end { return end{len(c.buf), c.epoch, c.hasEpoch} }
+
+// truncate takes back what was written after an end.
+func (c *codec) truncate(e end) { c.buf, c.epoch, c.hasEpoch = c.buf[:e.length], e.epoch, e.hasEpoch }
 
 // require fails a read whose value no sender would have written.
 func (c *codec) require(ok bool) {
@@ -54,24 +71,28 @@ func uvarint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *codec, x *T) {
 		return
 	}
 	v, n := binary.Uvarint(c.buf)
-	if c.require(n > 0 && uint64(T(v)) == v && T(v) >= 0); !c.failed {
+	if n > 0 && uint64(T(v)) == v && T(v) >= 0 {
 		*x, c.buf = T(v), c.buf[n:]
+	} else {
+		c.require(c.absent())
 	}
 }
 
 func random[T ~uint64](c *codec, x *T) {
 	if !c.reading {
 		c.buf = binary.LittleEndian.AppendUint64(c.buf, uint64(*x))
-	} else if b := c.take(8); b != nil {
-		*x = T(binary.LittleEndian.Uint64(b))
+	} else if len(c.buf) >= 8 {
+		*x, c.buf = T(binary.LittleEndian.Uint64(c.buf)), c.buf[8:]
+	} else {
+		c.require(c.absent())
 	}
 }
 
 func (c *codec) fixed(x []byte) {
-	if c.reading {
-		copy(x, c.take(uint64(len(x))))
-	} else {
+	if !c.reading {
 		c.buf = append(c.buf, x...)
+	} else if !c.absent() {
+		copy(x, c.take(uint64(len(x))))
 	}
 }
 

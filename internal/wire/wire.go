@@ -3,16 +3,26 @@
 // An envelope is what one peer is sent in one turn. A log record is an envelope of one message.
 //
 //	envelope  version(1) message...
-//	message   tag(1) field...
+//	message   code(1) field...                    on the commit path
+//	          63 tag(1) length(uvarint) field...  otherwise; a reader skips the fields that it does not know
 //	id        series(8) number(uvarint) digest(24)
-//	          or just digest(24), if the tag's top bit says "same epoch as the id before"
-//	span      trace(16) span(8) flags state, ending a Submit, Prepare or Request whose tag has bit 0x40
+//	          or just digest(24), if the code's top bit says "same epoch as the id before"
+//	span      trace(16) span(8) flags state, ending a Submit, Prepare or Request whose code has bit 0x40
 //	ballot    round(uvarint), then owner(8) unless the round is 0
 //	bytes     length(uvarint) byte...
 //	list      count(uvarint) item...
 //
 // Other integers are uvarints, except random ones, which are 8 bytes little-endian. Each
 // message's fields are in messages.go, once for both directions.
+//
+// # Versions
+//
+// A session's handshake agrees on the latest [protocol.Version] that both ends know, and
+// [protocol.Identity.Speaks] tells a machine which. A record is written in the oldest version that has room for it, so
+// an earlier release can read a disk until something is saved that it would misunderstand. v5.go has the earlier format.
+//
+// To add a field, put it in [codec.added]. To add a message, give it a tag. Never carry a fact in another's field.
+// Once a version is released, anything that a peer must not pass over, or that is saved, takes a new one.
 package wire
 
 import (
@@ -22,9 +32,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// Version is the format's version.
-const Version = 5
-
 var (
 	// ErrMalformed means that the bytes are not an envelope.
 	ErrMalformed = errors.New("wire: malformed envelope")
@@ -32,17 +39,36 @@ var (
 	ErrVersion = errors.New("wire: unknown format version")
 )
 
-// An Encoder builds one envelope at a time. The zero value is ready to use.
-type Encoder struct{ c codec }
+// An Encoder builds one envelope at a time. The zero value is ready to use, and writes the latest version.
+type Encoder struct {
+	c  codec
+	v5 bool
+}
 
-// Add appends a message to the envelope.
-func (e *Encoder) Add(m protocol.Message) { e.c.encode(m) }
+// SetVersion chooses the version of the envelopes. It is called between them.
+func (e *Encoder) SetVersion(v protocol.Version) {
+	e.v5 = v == protocol.Version5
+	e.c.v5 = e.v5
+}
 
-// AddRecord is Add for a message that goes to disk. It keeps only what is [protocol.Why.Public] of each explanation.
+// Add appends a message to the envelope, or as much of it as the version has room for.
+func (e *Encoder) Add(m protocol.Message) {
+	if e.c.v5 {
+		e.c.encode5(m)
+	} else {
+		e.c.encode(m)
+	}
+}
+
+// AddRecord makes an empty envelope a record of one message, in the oldest version that has room for that. It keeps
+// only what is [protocol.Why.Public] of each explanation.
 func (e *Encoder) AddRecord(m protocol.Message) {
-	e.c.saving = true
+	e.c = codec{buf: e.c.buf[:0], saving: true, v5: true}
 	e.Add(m)
-	e.c.saving = false
+	if e.c.lossy {
+		e.c = codec{buf: e.c.buf[:0], saving: true}
+		e.Add(m)
+	}
 }
 
 // Len is the size of the messages added so far.
@@ -50,19 +76,21 @@ func (e *Encoder) Len() int { return len(e.c.buf) }
 
 // AddWithin is like Add, unless that would take a non-empty envelope past a size.
 func (e *Encoder) AddWithin(m protocol.Message, limit int) bool {
-	before, epoch, hasEpoch := len(e.c.buf), e.c.epoch, e.c.hasEpoch
-	if e.Add(m); before == 0 || len(e.c.buf) <= limit {
+	before := e.c.end()
+	e.Add(m)
+	if before.length == 0 || len(e.c.buf) <= limit {
 		return true
 	}
-	e.c.buf, e.c.epoch, e.c.hasEpoch = e.c.buf[:before], epoch, hasEpoch
+	e.c.truncate(before)
 	return false
 }
 
 // Finish appends the envelope to dst and starts a new one.
 func (e *Encoder) Finish(dst []byte) []byte {
-	dst = append(dst, Version)
+	dst = append(dst, e.c.version())
 	dst = append(dst, e.c.buf...)
-	if e.c = (codec{buf: e.c.buf[:0]}); cap(e.c.buf) > maxKeptBytes {
+	e.c = codec{buf: e.c.buf[:0], v5: e.v5}
+	if cap(e.c.buf) > maxKeptBytes {
 		e.c.buf = nil
 	}
 	return dst
@@ -100,13 +128,14 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 		c.names = map[string]interned{}
 	}
 	*c = codec{buf: envelope[1:], reading: true, names: c.names, lastName: c.lastName, maxItems: maxItems}
+	c.v5 = VersionOf(envelope) == protocol.Version5
 	for len(c.buf) > 0 {
 		var (
 			m        protocol.Message
 			prepare  protocol.Prepare
 			decision protocol.Decision
 		)
-		tag := c.readTag()
+		tag, rest := c.readTag()
 		switch {
 		case tag == tagPrepare && d.OnPrepare != nil:
 			c.prepare(&prepare)
@@ -114,6 +143,9 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			c.decision(&decision)
 		default:
 			m = c.decode(tag)
+		}
+		if c.framed {
+			c.leaveFrame(rest)
 		}
 		if !c.count(1) || c.traced {
 			return items, ErrMalformed
@@ -130,10 +162,16 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 	return items, nil
 }
 
-// EncodeList encodes a closed list for the archive.
+// EncodeList encodes a closed list for the archive. Like a record, it is in the oldest version that has room for it.
 func EncodeList(list protocol.List) []byte {
-	c := codec{buf: append(make([]byte, 0, len(protocol.Digest{})*len(list.Committed)+8*len(list.Services)+16), Version)}
+	size := len(protocol.Digest{})*len(list.Committed) + 8*len(list.Services) + 16
+	c := codec{buf: make([]byte, 1, size), v5: true}
 	c.list(&list)
+	if c.lossy {
+		c = codec{buf: c.buf[:1]}
+		c.list(&list)
+	}
+	c.buf[0] = c.version()
 	return c.buf
 }
 
@@ -142,19 +180,30 @@ func (d *Decoder) DecodeList(blob []byte) (list protocol.List, err error) {
 	if err := checkVersion(blob); err != nil {
 		return list, err
 	}
-	c := codec{buf: blob[1:], reading: true, names: d.c.names}
+	c := codec{buf: blob[1:], reading: true, names: d.c.names, v5: VersionOf(blob) == protocol.Version5}
 	if c.list(&list); c.failed || len(c.buf) > 0 {
 		return protocol.List{}, ErrMalformed
 	}
 	return list, nil
 }
 
+// VersionOf returns the version of an envelope, a record or a list.
+func VersionOf(encoded []byte) protocol.Version { return protocol.Version(encoded[0]) }
+
+func (c *codec) version() byte {
+	if c.v5 {
+		return byte(protocol.Version5)
+	}
+	return byte(protocol.LatestVersion)
+}
+
 func checkVersion(b []byte) error {
 	if len(b) == 0 {
 		return ErrMalformed
 	}
-	if b[0] != Version {
-		return fmt.Errorf("%w: it is %d, and this build speaks %d", ErrVersion, b[0], Version)
+	if v := VersionOf(b); v < protocol.OldestVersion || v > protocol.LatestVersion {
+		const text = "%w: it is %d, and this build reads %d to %d"
+		return fmt.Errorf(text, ErrVersion, v, protocol.OldestVersion, protocol.LatestVersion)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"slices"
 
+	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -13,6 +14,8 @@ type Handshake struct {
 	Dialer bool
 	Hello  []byte // names this process, and has a nonce
 	Sender func(hello []byte) *x509.Certificate
+	// Version5, if set, reports whether a hello's sender offers no protocol, as release 3970b333 does.
+	Version5 func(hello []byte) bool
 
 	keys *transport.Keys
 }
@@ -20,7 +23,11 @@ type Handshake struct {
 // Step implements [transport.Handshake].
 func (h *Handshake) Step(flight []byte) ([]byte, *transport.Keys, error) {
 	keys := func(transcript ...[]byte) *transport.Keys {
-		return &transport.Keys{Secret: sha256.Sum256(slices.Concat(transcript...)), Peer: h.Sender(flight)}
+		keys := &transport.Keys{Secret: sha256.Sum256(slices.Concat(transcript...)), Peer: h.Sender(flight)}
+		if h.Version5 == nil || !h.Version5(h.Hello) && !h.Version5(flight) {
+			keys.Protocol = node.Protocol
+		}
+		return keys
 	}
 	switch {
 	case h.Dialer && flight == nil:

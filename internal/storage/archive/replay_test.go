@@ -130,7 +130,7 @@ func giveLists(n uint32, dirs ...string) {
 	}
 	for _, dir := range dirs {
 		lists := must(archive.Open(vfs.Default, filepath.Join(dir, "archive")))
-		check(lists.Put(0, 0, []byte{wire.Version}))
+		check(lists.Put(0, 0, []byte{5}))
 		for number := range n {
 			if check(lists.Put(uint64(series.ID), 2*number, wire.EncodeList(list))); number%1000 == 0 {
 				check(lists.Flush())
