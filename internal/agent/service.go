@@ -41,6 +41,9 @@ func NewService(address string) (*Service, error) {
 	} else if isUnix {
 		s.base = "http://localhost"
 		s.dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
+			if err := checkPrivate(path); err != nil {
+				return nil, err
+			}
 			return new(net.Dialer).DialContext(ctx, "unix", path)
 		}
 		transport.DialContext = s.dial
