@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -29,6 +31,24 @@ func sealOf(salt string, body []byte) Seal {
 	hash.Write([]byte(salt))
 	hash.Write(body)
 	return Seal(fmt.Sprintf("%s %d %x", salt, len(body), hash.Sum(nil)))
+}
+
+// sealForm is what every language can parse and put in a header.
+var sealForm = regexp.MustCompile(`^([0-9A-Za-z]{16,64}) (0|[1-9][0-9]{0,14}) [0-9a-f]{64}$`)
+
+func (s Seal) parse() (salt string, length int64, err error) {
+	fields := sealForm.FindStringSubmatch(string(s))
+	if fields == nil {
+		return "", 0, errors.New("a seal is a salt of 16 to 64 letters and digits, the body's length and a SHA-256 hash")
+	}
+	length, err = strconv.ParseInt(fields[2], 10, 64)
+	return fields[1], length, err
+}
+
+// Validate returns an error unless the seal, which a library has made, is well formed.
+func (s Seal) Validate() error {
+	_, _, err := s.parse()
+	return err
 }
 
 // On returns what to give [Chain.Sign] in place of a request.
@@ -56,7 +76,14 @@ func (s Seal) secret() [16]byte {
 type Body struct {
 	Seal   Seal      // as it arrived, if it did
 	Reader io.Reader // [Call.CheckBody] replaces it, if it has read from it
+
+	// Received stands in for a Reader if the body is in another process, as a library's is. It is the seal that
+	// this process has made of the body, with the salt of Seal.
+	Received Seal
 }
+
+// ErrBodyUnread says that a ticket is good so far, but its [Body] has a seal and nothing to compare that with.
+var ErrBodyUnread = errors.New("its body has not been read")
 
 type bodyKey struct{}
 
@@ -68,20 +95,36 @@ func WithBody(ctx context.Context, b *Body) context.Context {
 // CheckBody reads the context's body, if it has one and the ticket is sealed. It reads no more than the sender has signed for.
 func (c Call) CheckBody(ctx context.Context) error {
 	b, _ := ctx.Value(bodyKey{}).(*Body)
-	if b == nil || !bytes.HasPrefix(c.secret[:], []byte(sealedMark)) {
+	sealed := bytes.HasPrefix(c.secret[:], []byte(sealedMark))
+	switch {
+	case b == nil:
+		return nil
+	case sealed && b.Seal.secret() != c.secret:
+		return errors.New("it is for another body, or a proxy has dropped one of the headers that begin with Keelwright")
+	case b.Reader == nil && b.Seal != "" && b.Received == "":
+		return ErrBodyUnread
+	case !sealed:
 		return nil
 	}
-	var salt string
-	var length int64
-	if _, err := fmt.Sscan(string(b.Seal), &salt, &length); err != nil || b.Seal.secret() != c.secret {
-		return errors.New("it is for another body, or a proxy has dropped one of the headers that begin with Keelwright")
-	}
-	body, err := io.ReadAll(io.LimitReader(b.Reader, length+1))
-	b.Reader = io.MultiReader(bytes.NewReader(body), b.Reader)
+	received, err := b.received()
 	if err != nil {
 		return fmt.Errorf("its body cannot be read: %w", err)
-	} else if sealOf(salt, body) != b.Seal {
+	} else if received != b.Seal {
 		return errors.New("it is for another body, which a proxy may have rewritten")
 	}
 	return nil
+}
+
+// received returns the seal of the body that has arrived.
+func (b *Body) received() (Seal, error) {
+	if b.Reader == nil {
+		return b.Received, nil
+	}
+	salt, length, err := b.Seal.parse()
+	if err != nil {
+		return "", err
+	}
+	body, err := io.ReadAll(io.LimitReader(b.Reader, length+1))
+	b.Reader = io.MultiReader(bytes.NewReader(body), b.Reader)
+	return sealOf(salt, body), err
 }

@@ -1,16 +1,18 @@
 # lang-1009. Spring's hooks ran before the outcome when it had no connection to commit
 
-**Partly open.** The outside search of the libraries found it. A confirmation was mailed for a booking that aborted.
+**Fixed.** The outside search of the libraries found it. A confirmation was mailed for a booking that aborted.
 
 **Cause.** The only check was in `Connection.commit`, which Spring does not call under `SUPPORTS`, or behind a lazy data source.
 
-**Fix.** Each statement, step and call registers a synchronization whose `beforeCommit` makes the check.
+**The first fix.** Each statement, step and call registered a synchronization whose `beforeCommit` made the check. A method that made none of those three still ran no code of Keelwright's between its start and its hook.
 
-**What cannot be fixed.** A method that makes none of those three runs no code of Keelwright's between its start and its hook. To the library, a function that calls it is the same as one that does not, and that one must not be refused. `aHookIsNotToldOfACommitByAMethodThatUsesNothing` is marked, and so is its twin behind a lazy data source.
+**Fix.** `KeelwrightTransactionManager` wraps Spring's manager, and so sees every method begin and commit. It checks again after the other hooks, since one of those may add another as it commits.
+Inside a transaction, a statement, step or call under a manager that is not wrapped is refused, so a program that lacks the wrapper fails at its first transactional method that does anything.
+A manager that is only around `run` needs none. One that is not wrapped, and under which no method ever uses the transaction, is code that Keelwright cannot see.
 
-**Test.** `aHookIsNotToldOfACommitThatSpringMakesWithNoConnection`.
+**Tests.** `aHookIsNotToldOfACommitThatSpringMakesWithNoConnection`, `aHookIsNotToldOfACommitByAMethodThatUsesNothing` and its twin behind a lazy data source, `aHookThatAnotherAddsAsSpringCommitsIsNotToldEither` and `aStatementUnderAManagerThatIsNotWrappedIsRefusedEvenIfThatIsIgnored`. They run on Spring 4.3, which is Debian's.
 
-**Cost.** Another transaction manager's hooks are refused too.
+**Cost.** Each program that uses Spring's transactions changes one line. Another transaction manager's hooks are refused too.
 
 **What failed.** In a throwaway trial, `Scope.runToEnd` called `initSynchronization` before the function, so that such hooks landed in the library's own set. Afterwards it refused those that would be told of a commit, and ran the others. The first marked test passed, but:
 

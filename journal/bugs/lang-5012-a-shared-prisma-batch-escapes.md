@@ -1,6 +1,6 @@
-# lang-5012. A shared Prisma client's batch can pass the guard in another request's context
+# lang-5012. A shared Prisma client's batch could pass the guard in another request's context
 
-**Open.** A reading of the libraries found it.
+**Fixed.** A reading of the libraries found it.
 
 **How it showed.** A function of `run` used `tx.db`, and then `$transaction([…])` of a shared Prisma client, which the README forbids. That is normally refused. But code outside the transaction made a lookup with the same client earlier in the same tick. Both rows were written, and stayed after the abort.
 
@@ -9,6 +9,6 @@
 **The attempt that failed.** `97017d7a` held a transaction's operations back in Prisma 7's hook for tracing, so that each began a turn of the event loop and the pool saw its context. That refused the batch, unless a query extension waited.
 But Prisma then read the arguments a turn late, and correct programs committed other rows than they had given ([lang-5101](lang-5101-prismas-arguments-were-read-late.md)). The hook is not given the arguments, so it was undone.
 
-**What else we considered.** The library never sees the client, so it cannot judge `$transaction` itself. An async hook could see Prisma's requests by a private name, but not which client they use, so it would also refuse programs that follow the recipe. To refuse Prisma on the pool itself would break ordinary routes. Any library that batches can do the same, as [the design](../node-boundary.md) says.
+**Fix.** The same hook is given each query as it is made. One that a transaction made now refuses to be sent in any other context. A handler's own client may still use `$transaction([…])`. [The decision](../prisma-batches.md) has the other options.
 
-**Test.** "a shared Prisma client's batch is refused in the tick of other code's lookup" (`sdk/typescript/tests/frameworks.test.mts`) is marked. Its control is the batch by itself.
+**Tests.** `sdk/typescript/tests/prisma.test.mts`, with controls for a batch by itself and for a handler's own client.

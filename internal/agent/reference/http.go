@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 const (
 	ticketHeader   = "keelwright-ticket"
+	sealHeader     = "keelwright-seal"
 	receiptsHeader = "keelwright-receipts"
 	refusalHeader  = "keelwright-refusal"
 )
@@ -50,7 +52,7 @@ func (lib *Library) join(w http.ResponseWriter, r *http.Request, route Route) er
 	if l == nil {
 		return errAgentGone
 	}
-	joined, err := l.ask(stream.Request{Op: "join", Ticket: r.Header.Get(ticketHeader), Request: r.Method + " " + r.RequestURI})
+	joined, err := l.askToJoin(r)
 	if err != nil {
 		return err
 	}
@@ -61,6 +63,7 @@ func (lib *Library) join(w http.ResponseWriter, r *http.Request, route Route) er
 	}
 	s := &Scope{link: l, Token: joined.Scope, Client: joined.Client}
 	r.Header.Del(ticketHeader)
+	r.Header.Del(sealHeader)
 	status, body, err := route.answer(s, r)
 	ended, err := l.ask(stream.Request{Op: "end", Scope: s.Token, Status: status, Error: report(err), MayDoNothing: s.idle})
 	if err != nil {
@@ -83,7 +86,8 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 	if err != nil {
 		return 0, nil, err
 	}
-	call, err := s.link.ask(stream.Request{Op: "call", Scope: s.Token, Service: service, Request: method + " " + request.URL.RequestURI()})
+	call, err := s.link.ask(stream.Request{Op: "call", Scope: s.Token, Service: service,
+		Request: method + " " + request.URL.RequestURI(), Seal: sealOf(rand.Text(), body)})
 	if err != nil {
 		return 0, nil, err
 	}

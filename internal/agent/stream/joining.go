@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/propagation"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 // joinLimit is how long the agent remembers a joined request. The lease frees its locks long before, but
@@ -30,8 +31,12 @@ func (c *connection) join(r *Request) *Error {
 	c.spawn(func() {
 		limit, cancel := context.WithTimeout(c.ctx, joinLimit)
 		defer cancel()
-		ctx, call, err := c.Service.Admit(c.asCaller(limit), r.Ticket, r.Request)
-		if err != nil {
+		body := &ticket.Body{Seal: ticket.Seal(r.Seal), Received: ticket.Seal(r.Received)}
+		ctx, call, err := c.Service.Admit(ticket.WithBody(c.asCaller(limit), body), r.Ticket, r.Request)
+		if errors.Is(err, ticket.ErrBodyUnread) {
+			c.reply(r, &Message{Read: true})
+			return
+		} else if err != nil {
 			c.reply(r, refusal(err))
 			return
 		}
@@ -71,6 +76,7 @@ func refusal(err error) *Message {
 type outgoing struct {
 	*propagation.Outgoing
 	service string
+	seal    string
 	ended   bool
 }
 
@@ -82,19 +88,23 @@ func (s *scope) call(r *pending) *Message {
 	if s.kind == payloadHandler {
 		return &Message{Error: malformed("a handler of payloads cannot call further services")}
 	}
+	seal := ticket.Seal(r.Seal)
+	if err := seal.Validate(); err != nil {
+		return &Message{Error: malformed(`a call needs the "seal" of its body, and %.80q is none: %v`, r.Seal, err)}
+	}
 	if err := s.approach(r.Service); err != nil {
 		return &Message{Error: callError(r.Service, err)}
 	}
 	caller := keelwright.From(s.ctx)
 	op := OpFor(r.Service, nil)
 	r.Service = op.Service
-	call, err := propagation.Begin(keelwright.By(s.ctx, op.By), caller, r.Service, r.Request.Request, func() {})
+	call, err := propagation.Begin(keelwright.By(s.ctx, op.By), caller, r.Service, seal.On(r.Request.Request), func() {})
 	if err != nil {
 		return &Message{Error: callError(r.Service, err)}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	o := &outgoing{Outgoing: call, service: r.Service}
+	o := &outgoing{Outgoing: call, service: r.Service, seal: r.Seal}
 	s.calls = append(s.calls, o)
 	s.unended.Add(1)
 	return o.next(&Message{Call: uint64(len(s.calls))}, s.owner.ShardHosts)
@@ -102,7 +112,7 @@ func (s *scope) call(r *pending) *Message {
 
 // next adds what the library needs for the call's next try.
 func (o *outgoing) next(m *Message, hosts ShardHosts) *Message {
-	m.Headers = map[string]string{}
+	m.Headers = map[string]string{propagation.SealHeader: o.seal}
 	o.SetHeaders(o.Ticket, func(name, value string) { m.Headers[name] = value })
 	m.Host = hosts.of(o.service, m.Headers[propagation.ShardHeader])
 	return m

@@ -17,6 +17,7 @@ import (
 	"github.com/keelwright/keelwright/internal/agent/reference"
 	"github.com/keelwright/keelwright/internal/agent/stream"
 	"github.com/keelwright/keelwright/internal/propagation"
+	"github.com/keelwright/keelwright/internal/ticket"
 	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
@@ -37,7 +38,7 @@ func dial(t *testing.T, path string) *raw {
 
 func greet(t *testing.T, path string) *raw {
 	r := dial(t, path)
-	r.ask(`{"id":1,"op":"hello","version":2}`)
+	r.ask(`{"id":1,"op":"hello","version":3}`)
 	return r
 }
 
@@ -89,7 +90,7 @@ func TestProtocol(t *testing.T) {
 	t.Run("bad input gets a clear error", func(t *testing.T) {
 		r := dial(t, client)
 		r.wantError(r.ask(`{"id":1,"op":"commit"}`), stream.Protocol, "the first request must be")
-		r.wantError(r.ask(`{"id":1,"op":"hello","version":1}`), stream.Protocol, "speaks version 1 of the protocol, and this agent version 2")
+		r.wantError(r.ask(`{"id":1,"op":"hello","version":2}`), stream.Protocol, "speaks version 2 of the protocol, and this agent version 3")
 		r = greet(t, client)
 		for line, words := range map[string]string{
 			`{"id":2,"op":"comit"}`:                                        `no operation "comit"`,
@@ -151,8 +152,23 @@ func TestProtocol(t *testing.T) {
 	t.Run("a try cannot commit while a call is unanswered", func(t *testing.T) {
 		r := greet(t, client)
 		scope := r.ask(`{"id":2,"op":"run"}`).Scope
-		r.ask(`{"id":3,"op":"call","scope":%q,"service":"yard","request":"GET /"}`, scope)
+		r.ask(`{"id":3,"op":"call","scope":%q,"service":"yard","request":"GET /","seal":%q}`, scope, ticket.NewSeal(nil))
 		r.wantError(r.ask(`{"op":"end","scope":%q}`, scope), stream.Aborted, "still in progress")
+	})
+
+	t.Run("a call needs the seal of its body", func(t *testing.T) {
+		r := greet(t, client)
+		for _, seal := range []string{"", "salt 0 00", string(ticket.NewSeal(nil)) + "\r\nX: y"} {
+			scope := r.ask(`{"id":2,"op":"run"}`).Scope
+			first := r.ask(`{"id":3,"op":"call","scope":%q,"service":"yard","request":"GET /","seal":%q}`, scope, seal)
+			r.send(`{"op":"end","scope":%q}`, scope)
+			second := r.next()
+			if first.ID == 2 {
+				first, second = second, first
+			}
+			r.wantError(first, stream.Protocol, "seal")
+			r.wantError(second, stream.Aborted, "")
+		}
 	})
 
 	t.Run("a joined request cannot commit unless its library says how it was answered", func(t *testing.T) {

@@ -3,7 +3,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 public class FirstParticipant {
   public static void main(String[] args) throws Exception {
-    var pool = new PGSimpleDataSource(); // or HikariCP, or any other
+    var pool = new PGSimpleDataSource(); // or a well-known pool, such as HikariCP
     pool.setUrl(System.getenv("DATABASE"));
     var keelwright = Keelwright.connect();
     var database = keelwright.lend(pool);

@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import inspect
+import itertools
 import subprocess
 import sys
 import threading
@@ -85,7 +86,7 @@ class Boundary(Routes):
     def test_a_response_keeps_its_status_headers_and_body(self) -> None:
         @joined
         def app(tx: Handle, request: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
-            assert "HTTP_KEELWRIGHT_TICKET" not in request
+            assert not {"HTTP_KEELWRIGHT_TICKET", "HTTP_KEELWRIGHT_SEAL"} & request.keys()
             self.charge(tx)
             start_response("201 Created", [("Set-Cookie", "a=1"), ("Set-Cookie", "b=2")])(b"one ")
             return [b"two"]
@@ -408,7 +409,7 @@ class Boundary(Routes):
 
 
 class Middleware(Routes):
-    """Middleware has no handle, so its writes are ordinary ones. In front of ours, or in a thread with no context, it must say so."""
+    """Middleware has no handle, so no abort would undo its writes. In a request with a ticket it must say that it means that."""
 
     def check_outside(self, client: httpx.Client, writes: list[str]) -> None:
         self.abort(get(client))
@@ -432,7 +433,7 @@ class Middleware(Routes):
 
             return middleware
 
-        behind = counting(self.wsgi(self.charge), self.billing.write_plainly)
+        behind = counting(self.wsgi(self.charge), said)
         client = self.serve_wsgi(counting(keelwright.wsgi.Middleware(behind, self.billing.kw), said), bare=True)
         self.check_outside(client, 2 * ["before", "pool", "context", "after"])
 
@@ -451,10 +452,67 @@ class Middleware(Routes):
             return await call_next(request)
 
         app = Starlette(routes=[Mount("", self.asgi(self.charge))])
-        app.add_middleware(BaseHTTPMiddleware, dispatch=partial(counting, self.billing.write_plainly))
+        app.add_middleware(BaseHTTPMiddleware, dispatch=partial(counting, said))
         app.add_middleware(keelwright.asgi.Middleware, kw=self.billing.kw)
         app.add_middleware(BaseHTTPMiddleware, dispatch=partial(counting, said))
         self.check_outside(self.serve_asgi(app), 2 * ["callback", "timer", "task", "thread", "pool", "executor"])
+
+    def strays(self) -> dict[str, Callable[[], object]]:
+        """Returns the ways in which code with no handle could leave a note."""
+        other = self.serve_wsgi(self.wsgi(lambda tx: self.billing.write(tx, "stray")))
+        return {
+            "the pool": lambda: self.billing.write_plainly("stray"),
+            "the transport": lambda: other.get("/"),
+            "a transaction": lambda: self.kw.run(lambda tx: self.vessel.write(tx, "stray"), read_your_writes=True),
+        }
+
+    def test_before_or_after_a_joined_handler_it_is_refused_and_aborts_even_if_that_is_ignored(self) -> None:
+        def stray(now: str) -> None:
+            if now == when:
+                with suppress(keelwright.UsageError):
+                    write()
+
+        def wsgi(*request: Any) -> Any:
+            stray("before")
+            body = self.wsgi(self.charge)(*request)
+            stray("after")
+            return body
+
+        async def asgi(http: Any, receive: Any, send: Any) -> None:
+            await asyncio.to_thread(stray, "before")
+            await asyncio.to_thread(joined(lambda tx, request: self.charge(tx)), http)
+            await asyncio.to_thread(stray, "after")
+            await Response()(http, receive, send)
+
+        clients, strays = (self.serve_wsgi(wsgi), self.serve_asgi(self.ours(asgi))), self.strays()
+        for client, way, when in itertools.product(clients, strays, ("before", "after")):
+            write = strays[way]
+            with self.subTest(way=way, when=when):
+                execute("DELETE FROM notes")
+                self.check_aborts(get(client), "keelwright.outside")
+                client.get("/").raise_for_status()  # a control, with no ticket
+                self.assertEqual(notes(), ["invoice", "stray"])
+
+    def test_a_route_with_no_wrapper_is_refused_for_a_joined_call(self) -> None:
+        def wsgi(_: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+            write()
+            start_response("200 OK", [])
+            return []
+
+        async def asgi(*request: Any) -> None:
+            await asyncio.to_thread(write)
+            await Response()(*request)
+
+        clients, strays = (self.serve_wsgi(wsgi), self.serve_asgi(self.ours(asgi))), self.strays()
+        for client, way in itertools.product(clients, strays):
+            write = strays[way]
+            with self.subTest(way):
+                execute("DELETE FROM notes")
+                with self.assertLogs("keelwright"), self.assertRaisesRegex(keelwright.CallError, "@keelwright.joined"):
+                    self.kw.run(get(client))
+                self.assertEqual(notes(), [])
+                client.get("/").raise_for_status()  # a control, with no ticket
+                self.assertEqual(notes(), ["stray"])
 
     def test_a_handler_cannot_use_a_connection_that_middleware_has_taken(self) -> None:
         def providing(environ: WSGIEnvironment, start_response: StartResponse) -> Any:

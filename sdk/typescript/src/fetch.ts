@@ -1,5 +1,6 @@
 import { CallError, describe } from "./errors.js";
 import type { Scope } from "./scope.js";
+import { sealOf } from "./seal.js";
 import { lengthHeader, receiptsHeader, refusalHeader } from "./wire.js";
 
 /** Makes an HTTP call that joins a scope's transaction at a service. */
@@ -21,7 +22,8 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
   if (!url.search) url.search = ""; // versions of Node differ on whether they send a lone question mark
   const body = request.body && (await request.arrayBuffer()); // it may be sent more than once
   const { link, token } = scope;
-  let next = await link.ask({ op: "call", scope: token, service, request: `${request.method} ${url.pathname}${url.search}` });
+  const line = `${request.method} ${url.pathname}${url.search}`;
+  let next = await link.ask({ op: "call", scope: token, service, request: line, seal: sealOf(body) });
   const headers = new Headers(request.headers);
   const { call } = next;
 

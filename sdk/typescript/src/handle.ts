@@ -3,6 +3,7 @@ import type pg from "pg";
 import { UsageError } from "./errors.js";
 import { joinedCall } from "./fetch.js";
 import type { Pool } from "./pg.js";
+import { watchPrisma } from "./prisma.js";
 import { type Ordinary, refusalUnlessOrdinary, Scope } from "./scope.js";
 
 /** The only way into a transaction. It is given to each handler, and is good until that returns. */
@@ -17,6 +18,7 @@ export class Handle {
   constructor(place: Scope | Ordinary, using: { pool?: Pool; fetch?: typeof fetch }) {
     this.#place = place;
     this.#scope = place instanceof Scope ? place : undefined;
+    if (this.#scope) watchPrisma();
     this.#pool = using.pool;
     this.#fetch = using.fetch ?? ((...args) => fetch(...args));
   }

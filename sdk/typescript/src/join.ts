@@ -5,8 +5,10 @@ import type { ReadableStream } from "node:stream/web";
 
 import { Decline, describe, report, UsageError } from "./errors.js";
 import type { Link } from "./link.js";
+import { watchPrisma } from "./prisma.js";
 import { Ordinary, refusal, running, Scope } from "./scope.js";
-import { lengthHeader, type Message, receiptsHeader, refusalHeader, ticketHeader } from "./wire.js";
+import { SealedBody } from "./seal.js";
+import { lengthHeader, type Message, receiptsHeader, refusalHeader, sealHeader, ticketHeader } from "./wire.js";
 
 /** Node's request or response, or a framework's object that has it as `raw`, as Fastify's do. */
 export type Raw<T> = T | { raw: T };
@@ -14,51 +16,80 @@ export type Raw<T> = T | { raw: T };
 /** A route's handler for Express, Fastify or node:http. */
 export type Route<R> = (request: R, response: Raw<ServerResponse>, next?: (error: unknown) => void) => Promise<Response | undefined>;
 
+type Routed = IncomingMessage & { originalUrl?: string };
+
 /** Runs the application's handler, in a scope if the request has joined. */
 type Answer = (place: Scope | Ordinary) => Response | Promise<Response>;
 
 const rawOf = <T extends object>(given: Raw<T>): T => ("raw" in given ? given.raw : given);
 const failed = 500;
 
+/** How much of a body is read before the agent has seen its ticket. */
+const unaskedBytes = 64 << 10;
+
 /**
- * Middleware that lets the rest of a request use the pool itself, until its response has ended. A joined handler still cannot.
+ * Middleware that lets the rest of a request use the pool itself, until its response has ended, unless it has a ticket.
  * Write `app.use(ordinary)` in Express, and `fastify.addHook("onRequest", ordinary)` in Fastify.
  */
-export function ordinary(_request: unknown, response: Raw<ServerResponse>, next: () => void): void {
-  running.run(ordinaryOf(response), next);
+export function ordinary(request: Raw<IncomingMessage>, response: Raw<ServerResponse>, next: () => void): void {
+  const around = ordinaryOf(request, response);
+  if (around.ticketed) {
+    SealedBody.of(rawOf(request));
+    watchPrisma();
+  }
+  running.run(around, next);
 }
 
 const requests = new WeakMap<ServerResponse, Ordinary>();
 
-function ordinaryOf(response: Raw<ServerResponse>): Ordinary {
+function ordinaryOf(request: Raw<IncomingMessage>, response: Raw<ServerResponse>): Ordinary {
   const outgoing = rawOf(response);
-  if (!requests.has(outgoing)) requests.set(outgoing, new Ordinary(outgoing));
+  if (!requests.has(outgoing)) requests.set(outgoing, new Ordinary(outgoing, ticketHeader in rawOf(request).headers));
   return requests.get(outgoing)!;
 }
 
 /** Returns the response to a request, with the receipts of its part if it has a ticket. It throws what the handler threw. */
 export async function respond(request: Raw<IncomingMessage>, response: Raw<ServerResponse>, connect: () => Promise<Link>, answer: Answer): Promise<Response> {
-  const incoming: IncomingMessage & { originalUrl?: string } = rawOf(request);
+  const incoming = rawOf(request);
   const ticket = incoming.headers[ticketHeader];
-  const around = ordinaryOf(response);
+  const around = ordinaryOf(request, response);
   if (around.joined) { // which has taken the ticket, so the request would pass for an ordinary one
     around.answer?.headers.delete(receiptsHeader);
     throw refusal([around.joined], "the handler was not run, since its request has run a joined handler already: " +
       "wrap the whole route in one join, and leave it to the caller's run to try again");
   }
   if (ticket === undefined) return running.run(around, () => checked(answer, around)).catch((thrown) => declined(thrown) ?? Promise.reject(thrown));
+  const body = SealedBody.of(incoming);
+  if (body?.missed) {
+    const why = "the request's body was read before Keelwright could check it: put the middleware `ordinary` first\n";
+    return new Response(why, { status: 403, headers: { [refusalHeader]: "denied" } });
+  }
   let link: Link, joined: Message;
   try {
     link = await connect();
-    // A mounted router shortens url, and the ticket is signed over the whole of it.
-    joined = await link.ask({ op: "join", ticket, request: `${incoming.method} ${incoming.originalUrl ?? incoming.url}` });
+    joined = await askToJoin(link, incoming, body);
   } catch (error) {
     return unavailable(error);
   }
-  if (!joined.scope) return new Response(joined.body, { status: joined.status, headers: joined.headers });
+  if (!joined.scope) {
+    incoming.resume(); // Node drops the rest of a body only if none has been asked for
+    return new Response(joined.body, { status: joined.status, headers: joined.headers });
+  }
   removeTicket(incoming);
   around.joined = new Scope(link, joined.scope, joined.client);
-  return (around.answer = await handle(around.joined, rawOf(response), answer));
+  const unlessFailed: Answer = (place) => (around.failure ? Promise.reject(around.failure) : answer(place));
+  return (around.answer = await handle(around.joined, rawOf(response), unlessFailed));
+}
+
+async function askToJoin(link: Link, incoming: Routed, body?: SealedBody): Promise<Message> {
+  // A mounted router shortens url, and the ticket is signed over the whole of it.
+  const request = `${incoming.method} ${incoming.originalUrl ?? incoming.url}`;
+  const join = { op: "join", ticket: incoming.headers[ticketHeader], request, seal: body?.seal };
+  if (body && !body.arrived && body.sealedLength > unaskedBytes) {
+    const reply = await link.ask(join);
+    if (!reply.read) return reply;
+  }
+  return link.ask({ ...join, received: await body?.received() });
 }
 
 async function handle(scope: Scope, outgoing: ServerResponse, answer: Answer): Promise<Response> {
@@ -120,9 +151,13 @@ function unavailable(error: unknown): Response {
 
 /** A handler that passed its request's headers on would otherwise hand out the ticket. */
 function removeTicket(request: IncomingMessage): void {
-  delete request.headers[ticketHeader];
-  delete request.headersDistinct?.[ticketHeader];
-  request.rawHeaders = request.rawHeaders.filter((_, i, all) => all[i - (i % 2)].toLowerCase() !== ticketHeader);
+  const names = [ticketHeader, sealHeader];
+  for (const name of names) {
+    delete request.headers[name];
+    delete request.headersDistinct?.[name];
+  }
+  const kept = request.rawHeaders.filter((_, i, all) => !names.includes(all[i - (i % 2)].toLowerCase()));
+  request.rawHeaders.splice(0, Infinity, ...kept); // in HTTP/2 it has no setter
 }
 
 /** Gives a response, or what was thrown in its place, to whichever server called the route. */

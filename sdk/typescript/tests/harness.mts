@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer, type RequestListener } from "node:http";
+import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, beforeEach, type TestContext } from "node:test";
 
@@ -34,6 +34,11 @@ export async function checkJoined(code: (tx: Transaction) => Promise<unknown>, w
   assert.deepEqual(await notes(), []);
   await kw.run(code, applied);
   assert.deepEqual(await notes(), want);
+}
+
+/** Returns the headers by which a request joins. */
+export function ticketOf({ headers }: IncomingMessage): Record<string, string> {
+  return Object.fromEntries(["keelwright-ticket", "keelwright-seal"].map((name) => [name, String(headers[name])]));
 }
 
 /** Serves until the test ends, and returns the URL. */

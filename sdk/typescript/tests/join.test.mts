@@ -10,7 +10,7 @@ import express from "express";
 import fastify from "fastify";
 import { by, Conflict, Decline, type Handle, Keelwright, ordinary } from "keelwright";
 
-import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf, plainly } from "./harness.mjs";
+import { applied, billing, call, checkJoined, db, insert, kw, listen, notes, outcomeOf, plainly, ticketOf } from "./harness.mjs";
 
 const post = { method: "POST" };
 const app = () => express().set("env", "test");
@@ -37,7 +37,7 @@ test("a call with a key is refused outside a transaction", async (t) => {
 test("a response arrives as it was made, under a mounted router, and the handler does not see the ticket", async (t) => {
   const url = await listen(t, app().use("/api", express.Router()
     .get("/:name", noting("a", (_, request) => {
-      assert.doesNotMatch(JSON.stringify([request.headers, request.rawHeaders, request.headersDistinct]), /ticket/i);
+      assert.doesNotMatch(JSON.stringify([request.headers, request.rawHeaders, request.headersDistinct]), /ticket|seal/i);
       return new Response(`${request.params.name}!`, { status: 201, headers: [["set-cookie", "a=1"], ["set-cookie", "b=2"]] });
     }))
     .delete("/", noting("b", () => new Response(null, { status: 204 })))));
@@ -199,11 +199,40 @@ test("a promise that was not waited for is not missing from a commit", { todo: "
   assert.deepEqual(await notes(), outcome === "committed" ? ["credit", "debit"] : []);
 });
 
-test("middleware is outside the transaction", async (t) => {
-  const url = await listen(t, app().use(ordinary, (_, __, next) => void db.query(insert, ["log"]).then(() => next()), noting("invoice")));
+test("middleware that says so is outside the transaction", async (t) => {
+  const log: express.RequestHandler = (_, __, next) => void plainly(insert, ["log"]).then(() => next());
+  const url = await listen(t, app().use(ordinary, log, noting("invoice")));
   assert.equal(await outcomeOf((tx) => call(tx, url).then(() => Promise.reject(new Decline("no")))), "aborted");
   assert.deepEqual(await notes(), ["log"]);
 });
+
+for (const [what, write] of Object.entries({
+  "write through the pool": () => db.query(insert, ["stray"]),
+  "transaction of its own": () => kw.run((tx) => tx.db.query(insert, ["stray"]), applied),
+})) {
+  test(`middleware's ${what} is refused for a joined call, which aborts even if that is ignored`, async (t) => {
+    const careless: express.RequestHandler = (_, __, next) => void write().catch(() => {}).then(() => next());
+    const url = await listen(t, app().use(ordinary, careless, noting("invoice")));
+    await assert.rejects(kw.run((tx) => call(tx, url), applied), { name: "AbortedError", message: /use outside\(\)/ });
+    assert.deepEqual(await notes(), []);
+    await fetch(url); // a control, with no ticket
+    assert.deepEqual(await notes(), ["invoice", "stray"]);
+  });
+
+  test(`an unwrapped route's ${what} is refused for a joined call`, async (t) => {
+    const server = fastify({ forceCloseConnections: true }).addHook("onRequest", ordinary);
+    server.get("/", () => write().then(() => "done"));
+    t.after(() => server.close());
+    const urls = [
+      await server.listen({ host: "127.0.0.1", port: 0 }),
+      await listen(t, app().use(ordinary, (_, response) => write().then(() => response.end()))),
+    ];
+    for (const url of urls) await assert.rejects(kw.run((tx) => call(tx, url)), /no receipt.*UsageError|use outside/s);
+    assert.deepEqual(await notes(), []);
+    for (const url of urls) await fetch(url); // a control, with no ticket
+    assert.deepEqual(await notes(), ["stray", "stray"]);
+  });
+}
 
 test("a commit has every service's writes, after an earlier caller gave up inside a database transaction", async (t) => {
   const [gate, timeout] = [new EventEmitter(), new AbortController()];
@@ -235,7 +264,8 @@ test("a joined reply in HTTP/1.0, which has no chunks, says how long it is", asy
   const through = new Keelwright({
     async fetch(_, init) { // as nginx calls a service by default
       const socket = connect(Number(new URL(url).port), "127.0.0.1");
-      socket.write(`GET / HTTP/1.0\r\nkeelwright-ticket: ${new Headers(init!.headers).get("keelwright-ticket")}\r\n\r\n`);
+      const headers = [...new Headers(init!.headers)].map(([name, value]) => `${name}: ${value}\r\n`).join("");
+      socket.write(`GET / HTTP/1.0\r\n${headers}\r\n`);
       for await (const data of socket) reply += data;
       return new Response("", { headers: { "content-length": "0", "keelwright-receipts": /keelwright-receipts: (.*)/i.exec(reply)![1] } });
     },
@@ -253,7 +283,7 @@ for (const [head, framing, body] of [
   test(`a try does not commit if a reply with ${framing} is cut on a connection that was to close`, async (t) => {
     const url = await listen(t, app().use(noting("invoice")));
     const cutter = await listen(t, async (request) => {
-      const { headers } = await fetch(url, { ...post, headers: { "keelwright-ticket": String(request.headers["keelwright-ticket"]) } });
+      const { headers } = await fetch(url, { ...post, headers: ticketOf(request) });
       const passed = [...headers].filter(([name]) => name.startsWith("keelwright")).map(([name, value]) => `${name}: ${value}\r\n`).join("");
       request.socket.end(`${head}\r\n${passed}${framing}\r\n\r\n${body}`);
     });

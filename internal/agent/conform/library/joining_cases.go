@@ -1,14 +1,18 @@
 package library
 
 import (
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
 	"github.com/keelwright/keelwright/internal/propagation"
+	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 // awkwardQuery is changed by anything that decodes a request's target and encodes it again.
@@ -98,6 +102,17 @@ var joiningCases = []testCase{
 		t.refuse(t.peer, run(call(second, elsewhere.URL+"/script", t.add("x"))), stream.Aborted)
 		t.wantCount("x", 0, second)
 	}},
+	{"joining: a ticket is good for no other body, and is not used up by one", func(t *trial) {
+		for _, padding := range []string{"", strings.Repeat("x", 300_000)} { // a large body waits for the agent's word
+			work := []action{t.add("x"), {Do: "idle", Text: padding}}
+			t.succeed(t.peer, run(call(second, t.forging(t.b.address), work...)))
+			t.succeed(t.a, run(call(second, t.forging(t.b.address), work...)))
+			t.succeed(t.a, run(call(native, t.forging(t.peer.http.Listener.Addr().String()), work...)))
+		}
+		t.wantCount("x", 4, second)
+		t.wantCount("x", 2, native)
+		t.wantCount("y", 0, second, native)
+	}},
 	{"joining: a joined response may not be cached", func(t *trial) {
 		var caching atomic.Value
 		forwarder := forwardTo(func(u *url.URL) { u.Host = t.b.address })
@@ -131,6 +146,36 @@ func (t *trial) alternate(one, other *node) string {
 	balancer := httptest.NewServer(forwardTo(func(u *url.URL) { u.Host = []string{one.address, other.address}[turn.Add(1)%2] }))
 	t.closers = append(t.closers, balancer.Config.Close)
 	return balancer.URL + "/script"
+}
+
+// forging returns the URL of a proxy that first tries each call's ticket with other bodies. It forwards the call
+// itself only if all of those were refused.
+func (t *trial) forging(address string) string {
+	forwarder := forwardTo(func(u *url.URL) { u.Host = address })
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		read, _ := io.ReadAll(r.Body) // one that is cut fails the call
+		body, seal := string(read), r.Header.Get(propagation.SealHeader)
+		other, short := strings.Replace(body, t.key("x"), t.key("y"), 1), handling(t.add("y"))
+		for name, forged := range map[string]struct{ body, seal string }{
+			"another body":               {other, seal},
+			"a longer body":              {body + " ", seal},
+			"no body":                    {"", seal},
+			"another body with its seal": {short, string(ticket.NewSeal([]byte(short)))},
+			"another body with no seal":  {short, ""},
+		} {
+			status, reply, err := send(r.Context(), r.Method, "http://"+address+r.RequestURI, forged.body,
+				propagation.TicketHeader, r.Header.Get(propagation.TicketHeader), propagation.SealHeader, forged.seal)
+			if status != http.StatusForbidden {
+				why := fmt.Sprintf("with %s, the reply was %d %q, and the error %v", name, status, reply, err)
+				http.Error(w, why, http.StatusBadGateway)
+				return
+			}
+		}
+		r.Body = io.NopCloser(strings.NewReader(body))
+		forwarder.ServeHTTP(w, r)
+	}))
+	t.closers = append(t.closers, proxy.Config.Close)
+	return proxy.URL + "/script"
 }
 
 func forwardTo(rewrite func(*url.URL)) *httputil.ReverseProxy {

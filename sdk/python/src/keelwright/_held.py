@@ -35,7 +35,7 @@ class Admitted:
 
     def __init__(self, link: Link, reply: Message, request: str, around: Ordinary) -> None:
         self._scope = Scope(link, reply, joined=True)
-        self._around = around  # the rest of the request
+        around.joined = self._scope  # from now on the rest of the request is refused
         self._request = request
         self._unclaimed = [True]  # pop is atomic, and the handler may be in another thread than the middleware
         self._joined = True
@@ -51,7 +51,6 @@ class Admitted:
         if not self._claim():
             why = "the handler was not run, since its request has been answered, or has run a joined handler already: wrap only the route's own"
             raise self._scope.fail(UsageError(why))
-        self._around.joined = self._scope
         return self._scope
 
     def end(self, response: Response) -> Message:

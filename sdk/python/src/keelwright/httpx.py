@@ -13,6 +13,7 @@ import httpx
 from ._errors import EndedError, KeelwrightError, UsageError, describe
 from ._ordinary import refuse_unless_ordinary
 from ._scope import Scope, scope_of
+from ._seal import seal_of
 from ._types import by
 from ._wire import RECEIPTS_HEADER, REFUSAL_HEADER, Message
 
@@ -33,11 +34,13 @@ class Transport(httpx.BaseTransport):
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         if not (scope := _scope_of(request, self._service)):
             return self._base.handle_request(request)
-        call = _Call(scope, self._service, request)
+        with scope.asking():
+            body = request.read()
+        call = _Call(scope, self._service, request, body)
         call.begin(scope.ask(call.request))
         while True:
             try:
-                response = self._base.handle_request(call.outgoing(request.read()))
+                response = self._base.handle_request(call.outgoing())
                 try:
                     called = call.answered(response, b"".join(response.iter_raw()))
                 finally:
@@ -67,7 +70,9 @@ class AsyncTransport(httpx.AsyncBaseTransport):
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
         if not (scope := _scope_of(request, self._service)):
             return await self._base.handle_async_request(request)
-        call = _Call(scope, self._service, request)
+        with scope.asking():
+            body = await request.aread()
+        call = _Call(scope, self._service, request, body)
         asking = asyncio.create_task(scope.ask_async(call.request))
         try:
             call.begin(await asyncio.shield(asking))
@@ -75,7 +80,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
             self._give_up(scope, call.unsent(asking))
             raise
         while True:
-            sending = asyncio.create_task(self._send(call, request))
+            sending = asyncio.create_task(self._send(call))
             try:
                 if not call.again(await scope.ask_async(await asyncio.shield(sending))):
                     return call.response
@@ -88,9 +93,9 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._reporting.add(task := asyncio.create_task(_report_late(scope, called), context=Context()))
         task.add_done_callback(self._reporting.discard)
 
-    async def _send(self, call: "_Call", request: httpx.Request) -> Message:
+    async def _send(self, call: "_Call") -> Message:
         try:
-            response = await self._base.handle_async_request(call.outgoing(await request.aread()))
+            response = await self._base.handle_async_request(call.outgoing())
             try:
                 return call.answered(response, b"".join([chunk async for chunk in response.aiter_raw()]))
             finally:
@@ -113,13 +118,14 @@ class _Call:
 
     response: httpx.Response
 
-    def __init__(self, scope: Scope, service: str, request: httpx.Request) -> None:
+    def __init__(self, scope: Scope, service: str, request: httpx.Request, body: bytes) -> None:
         self._unanswered, self._service = scope.unanswered, service
         if "keelwright_by" in request.extensions:
             with scope.asking():
                 service = by(service, request.extensions["keelwright_by"])
-        self.request = {"op": "call", "scope": scope.token, "service": service, "request": f"{request.method} {request.url.raw_path.decode()}"}
-        self._original = request
+        line = f"{request.method} {request.url.raw_path.decode()}"
+        self.request = {"op": "call", "scope": scope.token, "service": service, "request": line, "seal": seal_of(body)}
+        self._original, self._body = request, body
 
     def begin(self, reply: Message) -> None:
         self._called = {"op": "called", "scope": self.request["scope"], "call": reply["call"]}
@@ -140,10 +146,10 @@ class _Call:
         if host := reply.get("host"):
             self._url, self._headers["host"] = self._url.copy_with(netloc=host.encode()), host
 
-    def outgoing(self, body: bytes) -> httpx.Request:
+    def outgoing(self) -> httpx.Request:
         original = self._original
         self._unanswered[self._called["call"]] = self._service
-        return httpx.Request(original.method, self._url, headers=self._headers, stream=httpx.ByteStream(body), extensions=original.extensions)
+        return httpx.Request(original.method, self._url, headers=self._headers, stream=httpx.ByteStream(self._body), extensions=original.extensions)
 
     def answered(self, response: httpx.Response, body: bytes) -> Message:
         if RECEIPTS_HEADER in response.headers or REFUSAL_HEADER in response.headers:

@@ -1,11 +1,13 @@
 """WSGI middleware, which takes a request's ticket to its joined handler, and adds the receipts to the response."""
 
 import http.client
+import io
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from typing import Any
 from urllib.parse import quote
-from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
+from wsgiref.types import InputStream, StartResponse, WSGIApplication, WSGIEnvironment
 from wsgiref.util import is_hop_by_hop
 
 from ._agent import Agent
@@ -15,14 +17,15 @@ from ._exchange import REQUEST_WAIT, TOO_FAR_BEHIND
 from ._held import ADMITTED_KEY, Admitted, Response, refused, unavailable
 from ._ordinary import within
 from ._scope import Ordinary
+from ._seal import Join
 
 __all__ = ["Middleware"]
 
-_TICKET = "HTTP_KEELWRIGHT_TICKET"
+_TICKET, _SEAL = "HTTP_KEELWRIGHT_TICKET", "HTTP_KEELWRIGHT_SEAL"
 
 
 class Middleware:
-    """Wraps an application, as in app.wsgi_app = Middleware(app.wsgi_app, kw). It also lets each request's own code use the pool."""
+    """Wraps an application, as in app.wsgi_app = Middleware(app.wsgi_app, kw). It also lets a request with no ticket use the pool."""
 
     def __init__(self, app: WSGIApplication, kw: Agent) -> None:
         if not isinstance(kw, Agent):
@@ -59,10 +62,14 @@ class Middleware:
 
     def _join(self, ticket: str, around: Ordinary, environ: WSGIEnvironment) -> Response:
         link, request = self._kw._link(REQUEST_WAIT), f"{environ['REQUEST_METHOD']} {_target(environ)}"
-        reply = link.ask({"op": "join", "ticket": ticket, "request": request})
+        join = Join(ticket, request, environ.get(_SEAL, ""))
+        reply = link.ask(join.unread) if join.asks_first else {"read": True}
+        if reply.get("read"):
+            reply = link.ask(join.having_read(_peek(environ, join.limit)))
         if "scope" not in reply:
             return refused(reply)
         del environ[_TICKET]  # only now, or a request that is repeated after a refusal would pass for an ordinary one
+        environ.pop(_SEAL, None)
         admitted = environ[ADMITTED_KEY] = Admitted(link, reply, request, around)
         try:
             response = self._hold(environ)
@@ -112,6 +119,45 @@ class _Body:
         with self._request, within(self._request):
             if hasattr(self._body, "close"):
                 self._body.close()
+
+
+def _peek(environ: WSGIEnvironment, limit: int) -> bytes:
+    """Returns the start of a request's body, and leaves all of it for the application."""
+    if limit == 0:
+        return b""
+    body = _Input(environ)
+    environ["wsgi.input"] = io.BufferedReader(body)
+    return body.peek(limit)
+
+
+class _Input(io.RawIOBase):
+    """A request's body. It never reads beyond the end, where some servers' streams would wait for ever."""
+
+    def __init__(self, environ: WSGIEnvironment) -> None:
+        length = environ.get("CONTENT_LENGTH", "")
+        self._left = sys.maxsize if environ.get("wsgi.input_terminated") else int(length) if length.isdecimal() else 0
+        self._stream: InputStream = environ["wsgi.input"]
+        self._peeked = io.BytesIO()
+
+    def peek(self, limit: int) -> bytes:
+        while chunk := self._take(limit - self._peeked.tell()):
+            self._peeked.write(chunk)
+        self._peeked.seek(0)
+        return self._peeked.getvalue()
+
+    def _take(self, size: int) -> bytes:
+        size = min(size, self._left)
+        chunk = self._stream.read(size) if size else b""
+        self._left -= len(chunk)
+        return chunk
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        chunk = self._peeked.read(len(buffer)) or self._take(len(buffer))
+        buffer[: len(chunk)] = chunk
+        return len(chunk)
 
 
 def _target(environ: WSGIEnvironment) -> str:

@@ -3,10 +3,14 @@ package io.github.keelwright;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.InputStream;
 
 /** An HTTP request that carries a ticket. It joins its transaction only if it reaches {@link Scope#join}. */
 final class Arrival implements Place {
   private static final int UNAVAILABLE = 503;
+
+  /** How much of a body is read before the agent has seen its ticket. */
+  private static final int UNASKED_BYTES = 64 << 10;
 
   private final Agent agent;
   private final ObjectNode request;
@@ -19,6 +23,20 @@ final class Arrival implements Place {
     this.agent = agent;
     this.request = Link.message("join").put("ticket", ticket).put("request", requestLine);
     this.trace = trace;
+  }
+
+  /** Reads the request's body, for the agent to compare with its seal. It returns null if that has refused. */
+  byte[] read(Seal seal, InputStream body) throws IOException {
+    request.put("seal", seal.toString());
+    if (seal.length() > UNASKED_BYTES) {
+      join(); // which joins nothing yet
+    }
+    if (refusal != null) {
+      return null;
+    }
+    byte[] start = body.readNBytes(Math.toIntExact(seal.length() + 1));
+    request.put("received", Seal.of(seal.salt(), start).toString());
+    return start;
   }
 
   <T, E extends Exception> T handle(Scope.Body<T, E> handler) throws E {
@@ -38,10 +56,10 @@ final class Arrival implements Place {
   private void join() {
     try {
       Link link = agent.link();
-      JsonNode reply = link.ask(request);
+      JsonNode reply = link.ask(request.deepCopy());
       if (reply.has("scope")) {
         scope = new Scope(agent, link, reply, trace);
-      } else {
+      } else if (!reply.path("read").asBoolean()) {
         refusal = reply;
       }
     } catch (IOException | InterruptedException | KeelwrightException e) {

@@ -23,8 +23,10 @@ final class Call {
 
   private final Scope scope;
   private final String service;
-  private final JsonNode begun;
+  private final String method;
+  private final URI uri;
   private final String pathAndQuery;
+  private JsonNode begun;
   private JsonNode next; // says where the next try goes
 
   /** Refuses an ordinary call with a key. It would reach the first shard, which would answer as if the key had no rows. */
@@ -40,13 +42,16 @@ final class Call {
     String query = sent.getRawQuery() == null || sent.getRawQuery().isEmpty() ? "" : "?" + sent.getRawQuery();
     this.scope = scope;
     this.service = service;
-    this.begun = scope.ask(Link.message("call").put("service", service).put("request", method + " " + path + query), service);
+    this.method = method;
+    this.uri = uri;
     this.pathAndQuery = path + query;
-    this.next = begun;
   }
 
-  /** Notes what the call asks for, once its body is known. */
-  void describe(String method, URI uri, byte[] body) {
+  /** Gets a ticket for the call's body. */
+  void begin(byte[] body) {
+    ObjectNode call = Link.message("call").put("service", service).put("request", method + " " + pathAndQuery);
+    begun = scope.ask(call.put("seal", Seal.of(body).toString()), service);
+    next = begun;
     scope.sent.add(this, service, method, uri, body);
   }
 
@@ -85,6 +90,13 @@ final class Call {
     if (!next.path("again").asBoolean()) {
       throw scope.fail(new CallException(service, Cause.FAILED, detail));
     }
+  }
+
+  /** Fails the scope for a call that could not be begun, and of which the agent therefore never hears. */
+  RuntimeException unsent(Exception cause) {
+    var e = new CallException(service, Cause.FAILED, "its body could not be read: " + cause);
+    e.initCause(cause);
+    return scope.fail(e);
   }
 
   /** Reports that sending failed, and returns the exception for the application. */

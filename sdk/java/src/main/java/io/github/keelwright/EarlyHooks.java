@@ -52,14 +52,28 @@ record EarlyHooks(Predicate<Object> mayRunEarly) {
   }
 
   /** Has Spring's transaction, if there is one, checked before it commits. Spring also runs its hooks when it has no connection to commit. */
-  void watch(Scope scope) {
+  static void watch(Scope scope) {
     if (SPRING) {
-      Spring.watch(scope);
+      Spring.watch(scope, false);
+    }
+  }
+
+  /** Has it checked once more, after the hooks that it has by now. One of those may add another as it commits. */
+  static void watchLast(Scope scope) {
+    Spring.watch(scope, true);
+  }
+
+  /** Refuses work under a manager that is not wrapped, since another of its methods may run hooks and do no work. */
+  static void checkWatched(Scope scope) {
+    if (SPRING && Spring.isUnwatched(scope)) {
+      throw scope.fail(new IllegalStateException("nothing was done, since this code runs under a transaction manager "
+          + "that could tell Spring's hooks of a commit before the Keelwright transaction's outcome is known: "
+          + "wrap it, as in new KeelwrightTransactionManager(new DataSourceTransactionManager(database))"));
     }
   }
 
   /** It spells out every method, since before Spring 5 none has a default. */
-  private record Watch(Scope scope) implements TransactionSynchronization {
+  private record Watch(Scope scope, boolean last) implements TransactionSynchronization {
     @Override
     public void beforeCommit(boolean readOnly) {
       try {
@@ -84,10 +98,15 @@ record EarlyHooks(Predicate<Object> mayRunEarly) {
     /** With this, Spring only closes a connection that it has taken for a method with no database transaction. */
     private static final String CLOSES_A_CONNECTION = "org.springframework.jdbc.datasource.DataSourceUtils$ConnectionSynchronization";
 
-    static void watch(Scope scope) {
+    static void watch(Scope scope, boolean last) {
       if (TransactionSynchronizationManager.isSynchronizationActive()) {
-        TransactionSynchronizationManager.registerSynchronization(new Watch(scope)); // it keeps a set, so this adds only one
+        TransactionSynchronizationManager.registerSynchronization(new Watch(scope, last)); // a set keeps one of each
       }
+    }
+
+    static boolean isUnwatched(Scope scope) {
+      return TransactionSynchronizationManager.isSynchronizationActive()
+          && !TransactionSynchronizationManager.getSynchronizations().contains(new Watch(scope, false));
     }
 
     static Object firstAfterCommit(Predicate<Object> among) {

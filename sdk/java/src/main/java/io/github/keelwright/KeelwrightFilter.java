@@ -25,7 +25,7 @@ import java.util.Enumeration;
  * Tells each request's thread whether it carries a Keelwright transaction, and adds the receipts to the response if it does.
  * The filter joins nothing by itself. A route joins by wrapping its handler in {@link Scope#join}.
  *
- * <p>A request with a ticket cannot be asynchronous, and its response is held in memory. If a {@link DeclineException}
+ * <p>A request with a ticket cannot be asynchronous, and its body and its response are held in memory. If a {@link DeclineException}
  * gets this far, it is answered with status 409 and its reason. Any other exception is answered with status 500.
  */
 public final class KeelwrightFilter extends HttpFilter {
@@ -76,7 +76,10 @@ public final class KeelwrightFilter extends HttpFilter {
     var held = new HeldResponse(response);
     Throwable escaped = null;
     try {
-      arrival.enter(Scope.body(() -> chain.doFilter(new JoinedRequest(request), held)));
+      HttpServletRequest read = withBodyRead(arrival, request);
+      if (read != null) {
+        arrival.enter(Scope.body(() -> chain.doFilter(new JoinedRequest(read), held)));
+      }
     } catch (Throwable thrown) { // the container would drop the receipts, which tell the caller whether to try again
       escaped = thrown;
     }
@@ -95,6 +98,16 @@ public final class KeelwrightFilter extends HttpFilter {
       setHeaders(response, ended);
       held.release();
     }
+  }
+
+  /** Reads the body before any of the application does, if it is sealed. It returns null if the request is refused. */
+  private static HttpServletRequest withBodyRead(Arrival arrival, HttpServletRequest request) throws IOException {
+    Seal seal = Seal.parse(request.getHeader(Seal.HEADER));
+    if (seal == null) {
+      return request;
+    }
+    byte[] start = arrival.read(seal, request.getInputStream());
+    return start == null ? null : new HeldRequest(request, start);
   }
 
   /** Returns why a request's work must not be kept, or null. What the handler threw counts, whatever a framework has made of it. */
@@ -120,26 +133,30 @@ public final class KeelwrightFilter extends HttpFilter {
     reply.path("headers").fields().forEachRemaining(field -> response.setHeader(field.getKey(), field.getValue().asText()));
   }
 
-  /** Hides the ticket, and refuses to go on in another thread, which would be outside the transaction. */
+  /** Hides the ticket and its seal, and refuses to go on in another thread, which would be outside the transaction. */
   private static final class JoinedRequest extends HttpServletRequestWrapper {
     JoinedRequest(HttpServletRequest request) {
       super(request);
     }
 
+    private static boolean isHidden(String header) {
+      return Call.TICKET.equalsIgnoreCase(header) || Seal.HEADER.equalsIgnoreCase(header);
+    }
+
     @Override
     public String getHeader(String name) {
-      return Call.TICKET.equalsIgnoreCase(name) ? null : super.getHeader(name);
+      return isHidden(name) ? null : super.getHeader(name);
     }
 
     @Override
     public Enumeration<String> getHeaders(String name) {
-      return Call.TICKET.equalsIgnoreCase(name) ? Collections.emptyEnumeration() : super.getHeaders(name);
+      return isHidden(name) ? Collections.emptyEnumeration() : super.getHeaders(name);
     }
 
     @Override
     public Enumeration<String> getHeaderNames() {
       var names = Collections.list(super.getHeaderNames());
-      names.removeIf(Call.TICKET::equalsIgnoreCase);
+      names.removeIf(JoinedRequest::isHidden);
       return Collections.enumeration(names);
     }
 

@@ -27,6 +27,9 @@ public enum SharedCache {
 
   private static final List<String> GENERATORS = List.of("org.hibernate.id.", "org.eclipse.persistence.sequencing.");
 
+  /** These read back what the database has generated, for the inserts and updates of ordinary entities. */
+  private static final List<String> NOT_GENERATORS = List.of("org.hibernate.id.insert.");
+
   private final List<String> packages;
 
   SharedCache(String... packages) {
@@ -41,7 +44,8 @@ public enum SharedCache {
 
   /** Returns whether a mapper's generator of ids is among them. */
   static boolean generatorIsCalling() {
-    return StackWalker.getInstance().walk(frames -> frames.limit(FRAMES).anyMatch(frame -> isIn(GENERATORS, frame)));
+    return StackWalker.getInstance().walk(frames -> frames.limit(FRAMES)
+        .anyMatch(frame -> isIn(GENERATORS, frame) && !isIn(NOT_GENERATORS, frame)));
   }
 
   private static boolean isIn(List<String> packages, StackWalker.StackFrame frame) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.function.Executable;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 
 /**
  * Real acceptors, and an agent and a schema for each service, shared by all the tests. The script
@@ -91,6 +92,10 @@ final class Cluster {
     pool.setDataSource(database(service));
     pool.setMinimumIdle(0);
     return pool;
+  }
+
+  static KeelwrightTransactionManager transactions(DataSource database) {
+    return new KeelwrightTransactionManager(new DataSourceTransactionManager(database));
   }
 
   /** Runs some code in a transaction, and reports whether that committed. */

@@ -30,7 +30,6 @@ import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.AutoSave;
 import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.SingleConnectionDataSource;
 import org.springframework.transaction.support.TransactionTemplate;
 
@@ -169,6 +168,18 @@ class DataSourceTest {
     generate.accept("SELECT 1"); // a control, as for a sequence
     var e = assertThrows(AbortedException.class, () -> generate.accept("update accounts set balance = balance + 50"));
     assertTrue(e.reason().contains("use a sequence"), e.reason());
+  }
+
+  @Test
+  void anUpdateThatReadsGeneratedColumnsBackIsNotTakenForACounter() {
+    DataSource database = keelwright.lend(Cluster.database("desk"), 10, hook -> hook == SharedCache.HIBERNATE);
+    long before = balance();
+    keelwright.run(new Options().withReadYourWrites(), transaction -> {
+      try (var connection = database.getConnection()) {
+        org.hibernate.id.insert.Delegate.update(connection, "update accounts set balance = balance + 50");
+      }
+    });
+    assertEquals(before + 50, balance());
   }
 
   @Test
@@ -407,7 +418,7 @@ class DataSourceTest {
     DataSource database = keelwright.lend(serializable);
     var jdbc = new JdbcTemplate(database);
     var bothHaveRead = new CountDownLatch(2);
-    Runnable withdraw = () -> new TransactionTemplate(new DataSourceTransactionManager(database)).execute(unused -> {
+    Runnable withdraw = () -> new TransactionTemplate(Cluster.transactions(database)).execute(unused -> {
       long balance = jdbc.queryForObject("SELECT balance FROM accounts", Long.class);
       bothHaveRead.countDown();
       await(bothHaveRead);

@@ -20,8 +20,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -97,10 +99,14 @@ class HttpTest {
 
   /** Checks that a joined call commits, and gets the same response as one that does not join. */
   private static void respondsAlike(String target, WebServer.Routes routes) throws Exception {
+    respondsAlike(get(target), routes);
+  }
+
+  private static void respondsAlike(HttpRequest request, WebServer.Routes routes) throws Exception {
     handler = routes;
-    HttpResponse<String> alone = Scope.outside(() -> BILLING.send(get(target), BodyHandlers.ofString()));
+    HttpResponse<String> alone = Scope.outside(() -> BILLING.send(request, BodyHandlers.ofString()));
     var joined = new AtomicReference<HttpResponse<String>>();
-    desk.run(t -> joined.set(BILLING.send(get(target), BodyHandlers.ofString())));
+    desk.run(t -> joined.set(BILLING.send(request, BodyHandlers.ofString())));
     assertEquals(alone.statusCode(), joined.get().statusCode());
     assertEquals(alone.body(), joined.get().body());
     for (String name : List.of("Content-Type", "Location", "Keelwright-Receipts")) {
@@ -130,6 +136,50 @@ class HttpTest {
       response.getOutputStream().write("x".repeat(200_000).getBytes(UTF_8));
       response.flushBuffer();
     });
+  }
+
+  private static HttpRequest post(String type, String body) {
+    var request = HttpRequest.newBuilder(server.uri("/?a=query&q=%C3%A9")).header("Content-Type", type);
+    return request.POST(BodyPublishers.ofString(body)).build();
+  }
+
+  @Test
+  void aBodyThatWasCheckedAgainstItsTicketReadsAsTheContainerWouldGiveIt() throws Exception {
+    WebServer.Routes describe = (request, response) -> {
+      request.setCharacterEncoding("UTF-8");
+      response.setContentType("text/plain; charset=utf-8");
+      var out = response.getWriter();
+      out.println(request.getParameter("a") + request.getParameter("none") + request.getHeader("keelwright-seal"));
+      new TreeMap<>(request.getParameterMap()).forEach((name, values) -> out.println(name + List.of(values)));
+      if (request.getContentType().startsWith("multipart")) {
+        for (var part : request.getParts()) {
+          out.println(Arrays.asList(part.getName(), part.getSubmittedFileName(), part.getContentType(), part.getSize()));
+          out.println(new String(request.getPart(part.getName()).getInputStream().readAllBytes(), UTF_8));
+        }
+      } else {
+        request.getReader().lines().forEach(out::println);
+      }
+    };
+    respondsAlike(post("text/plain", "é\n" + "x".repeat(200_000)), describe);
+    respondsAlike(post("application/x-www-form-urlencoded", "a=1&b=%C3%A9+%26&a=2&&c&d=&=e&f=g=h"), describe);
+    respondsAlike(post("multipart/form-data; boundary=\"a b\"", String.join("\r\n", "a preamble",
+        "--a b", "Content-Disposition: form-data; name=\"a\"", "", "é",
+        "--a b", "content-disposition: form-data; name=empty", "", "",
+        "--a b", "Content-Disposition: form-data; filename=\"é; name=\\\"x\\\".txt\"; name=\"bill\"", "Content-Type: text/csv",
+        "", "one", "", "--a", "two", "",
+        "--a b", "Content-Disposition: form-data; name=\"note\"; filename*=UTF-8''caf%C3%A9", "", "three",
+        "--a b--", "")), describe);
+  }
+
+  @Test
+  void aCallWhoseBodyCannotBeReadAbortsThoughItsErrorIsIgnored() {
+    var broken = HttpRequest.newBuilder(server.uri("/")).POST(BodyPublishers.ofInputStream(() -> null)).build();
+    for (TransactionFunction careless : List.<TransactionFunction>of(
+        t -> assertThrows(CallException.class, () -> BILLING.send(broken, BodyHandlers.discarding())),
+        t -> BILLING.sendAsync(broken, BodyHandlers.discarding()))) {
+      String reason = assertThrows(AbortedException.class, () -> desk.run(careless)).reason();
+      assertTrue(reason.contains("its body could not be read"), reason);
+    }
   }
 
   @Test

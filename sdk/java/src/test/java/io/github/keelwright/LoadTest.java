@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.web.client.RestTemplate;
 
@@ -116,7 +115,7 @@ class LoadTest {
   }
 
   private static void inTransaction(DataSource database, Runnable code) {
-    new TransactionTemplate(new DataSourceTransactionManager(database)).execute(unused -> {
+    new TransactionTemplate(Cluster.transactions(database)).execute(unused -> {
       code.run();
       return null;
     });

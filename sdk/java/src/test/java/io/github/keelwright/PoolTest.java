@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.lookup.IsolationLevelDataSourceRouter;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -133,7 +132,7 @@ class PoolTest {
   @Test
   void aReadOnlyPoolCannotWrite() {
     pool.setReadOnly(true);
-    var transaction = new TransactionTemplate(new DataSourceTransactionManager(database));
+    var transaction = new TransactionTemplate(Cluster.transactions(database));
     assertTrue(Cluster.commits(keelwright, () -> transaction.execute(unused -> jdbc.queryForList("SELECT * FROM notes"))));
     assertFalse(Cluster.commits(keelwright, () -> transaction.execute(unused -> jdbc.update("INSERT INTO notes VALUES ('written')"))));
     assertEquals(List.of(), Cluster.takeNotes("desk"));
@@ -160,7 +159,7 @@ class PoolTest {
   @Test
   void eachCallerGetsTheLocalSettingsThatItAsksFor() {
     var tenant = new AtomicReference<String>();
-    var transaction = new TransactionTemplate(new DataSourceTransactionManager(database));
+    var transaction = new TransactionTemplate(Cluster.transactions(database));
     for (String name : List.of("north", "south", "north")) {
       tenant.set(name);
       keelwright.run(t -> {
@@ -186,7 +185,7 @@ class PoolTest {
     for (int i = 0; i < 100; i++) {
       boolean commit = i % 2 == 0;
       assertEquals(commit, Cluster.commits(keelwright, () -> {
-        sessions.add(new TransactionTemplate(new DataSourceTransactionManager(database)).execute(unused -> value("pg_backend_pid()")));
+        sessions.add(new TransactionTemplate(Cluster.transactions(database)).execute(unused -> value("pg_backend_pid()")));
         if (!commit) {
           throw new DeclineException("no");
         }

@@ -1,6 +1,7 @@
 package io.github.keelwright;
 
 import jakarta.servlet.Filter;
+import jakarta.servlet.MultipartConfigElement;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
@@ -43,6 +44,7 @@ public final class WebServer {
       }
     });
     servlet.setAsyncSupported(true);
+    servlet.setMultipartConfigElement(new MultipartConfigElement(""));
     servlet.addMapping("/");
 
     context.addServletContainerInitializer((classes, application) -> {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.github.keelwright.DeclineException;
 import io.github.keelwright.KeelwrightHttpClient;
 import io.github.keelwright.KeelwrightInterceptor;
+import io.github.keelwright.KeelwrightTransactionManager;
 import io.github.keelwright.Scope;
 import io.github.keelwright.TraceContext;
 import io.github.keelwright.Transaction;
@@ -35,11 +36,11 @@ final class Script {
 
   private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final JdbcTemplate jdbc;
-  private final DataSourceTransactionManager transactions;
+  private final KeelwrightTransactionManager transactions;
 
   Script(DataSource database) {
     jdbc = new JdbcTemplate(database);
-    transactions = new DataSourceTransactionManager(database);
+    transactions = new KeelwrightTransactionManager(new DataSourceTransactionManager(database));
   }
 
   byte[] run(String script) throws IOException, InterruptedException {
