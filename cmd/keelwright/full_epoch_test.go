@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -33,7 +34,7 @@ type rawPeer struct {
 
 func connectRaw(s shell, profile string, acceptor uint16) *rawPeer {
 	p, x := must(config.Load(filepath.Join(s.dir, profile))), new(rawPeer)
-	x.endpoint = transport.NewEndpoint(transport.Config{TLS: p.TLS()}, x)
+	x.endpoint = transport.NewEndpoint(transport.Config{TLS: p.TLS(), Protocols: []string{node.Protocol}}, x)
 	x.endpoint.Dial(netip.MustParseAddrPort(p.Acceptors[acceptor].Address), pki.AcceptorName(acceptor))
 	x.loop = must(transport.Listen(s.ctx, "127.0.0.1:0", x.endpoint, func(time.Duration) time.Duration { return transport.Never }))
 	s.Cleanup(func() { x.loop.Close() })

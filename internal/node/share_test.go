@@ -136,7 +136,7 @@ func (g *greeting) Step(flight []byte) ([]byte, *transport.Keys, error) {
 	if len(g.name) > 1 {
 		uri.Path, uri.RawQuery = "/service/"+g.name, "services="+g.name
 	}
-	return nil, &transport.Keys{Peer: &x509.Certificate{URIs: []*url.URL{uri}}}, nil
+	return nil, &transport.Keys{Peer: &x509.Certificate{URIs: []*url.URL{uri}}, Protocol: Protocol}, nil
 }
 
 func TestAFloodDelaysOtherCredentialsByOneAllowanceAndLosesNothing(t *testing.T) {

@@ -133,6 +133,3 @@ func (p Past) InSeriesOf(epochs []Epoch) Past {
 	}
 	return highest(slices.DeleteFunc(slices.Collect(Epochs(p).all()), func(e shortEpoch) bool { return !kept[e.series] }))
 }
-
-// Brief is as much of it as an earlier release can be sent. To give up less is always safe.
-func (p Past) Brief() Past { return p[:min(len(p), 90)] }

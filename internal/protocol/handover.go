@@ -6,7 +6,7 @@ type (
 		Series  Series
 		Settled []ServiceFloor
 
-		// Epochs whose aborts are presumed only because a machine was replaced. An earlier release is not sent any.
+		// Epochs whose aborts are presumed only because a machine was replaced.
 		Unrestarted Ranges
 	}
 

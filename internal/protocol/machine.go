@@ -36,8 +36,7 @@ type Identity struct {
 	Holder string // its role and name
 	Key    string // by which it can be revoked: its key, and then any term
 
-	LookupsOnly  bool // an operator, who may pause a service but send it no work
-	BeforeShards bool // a client of 28b0bb78, which takes a first shard's word for its whole service
+	LookupsOnly bool // an operator, who may pause a service but send it no work
 
 	Group      GroupID // of an acceptor
 	Generation uint64  // of an acceptor's machine; see [Host]

@@ -107,31 +107,29 @@ func TestAFloorPassesADeadNeighboursCommitThoughSessionsAreShort(t *testing.T) {
 	})
 }
 
-// It would stop for the lack of one, though its store may only be a copy that has the same number.
-func TestAnEarlierReleaseIsListedNoNeighboursPart(t *testing.T) {
+func TestAServiceIsListedAnAbsentNeighboursPart(t *testing.T) {
 	t.Parallel()
-	for _, current := range []bool{false, true} {
-		c, _ := afterADeath(1)
-		c.run(time.Second)
-		part, listed := c.newPart(1), false
-		for _, a := range c.acceptors {
-			a.logged(commitIn(0, part))
-		}
-		c.loses = func(m protocol.Message) bool {
-			list, _ := m.(protocol.Commits)
-			listed = listed || slices.Contains(list.Parts, part)
-			return false
-		}
-		yard := &contestant{c: c, Machine: mute{}, who: protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}}}
-		c.hand(yard, c.acceptors[0], protocol.Claim{Store: 1, Confirmed: true})
-		for n := uint32(1); n <= 3; n++ {
-			own := protocol.StoreMark{Writer: protocol.MarkSeries(1), Count: n, State: protocol.Serving, Live: current}
-			c.hand(yard, c.acceptors[0], protocol.Post{Version: n, Check: n, Own: own})
-			c.runReaching(30*time.Second, nil)
-		}
-		if listed != current {
-			t.Errorf("whether its release is current is %t, and whether it is listed the part is %t", current, listed)
-		}
+	c, _ := afterADeath(1)
+	c.run(time.Second)
+	part, listed := c.newPart(1), false
+	for _, a := range c.acceptors {
+		a.logged(commitIn(0, part))
+	}
+	c.loses = func(m protocol.Message) bool {
+		list, _ := m.(protocol.Commits)
+		listed = listed || slices.Contains(list.Parts, part)
+		return false
+	}
+	who := protocol.Identity{Role: protocol.RoleParticipant, Services: []string{"yard"}}
+	yard := &contestant{c: c, Machine: mute{}, who: who}
+	c.hand(yard, c.acceptors[0], protocol.Claim{Store: 1, Confirmed: true})
+	for n := uint32(1); n <= 3; n++ {
+		own := protocol.StoreMark{Writer: protocol.MarkSeries(1), Count: n, State: protocol.Serving}
+		c.hand(yard, c.acceptors[0], protocol.Post{Version: n, Check: n, Own: own})
+		c.runReaching(30*time.Second, nil)
+	}
+	if !listed {
+		t.Error("it was not listed the part")
 	}
 }
 

@@ -40,14 +40,6 @@ type (
 	}
 )
 
-// FirstShardFlag is set in the first byte of a reply that speaks only for the first of a service's shards.
-const FirstShardFlag = 1 << 4
-
-// Misleads reports whether a client would take a reply for more than it says.
-func (m *Response) Misleads(to *Identity) bool {
-	return to.BeforeShards && len(m.Body) > 0 && m.Body[0]&FirstShardFlag != 0
-}
-
 // HoldsLocks reports whether some service already holds work for the transaction.
 func (m *Submit) HoldsLocks() bool {
 	return slices.ContainsFunc(m.Replicas, func(r Replica) bool { return r != 0 })

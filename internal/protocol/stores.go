@@ -47,7 +47,7 @@ type StoreMark struct {
 	// Filled in by the acceptor.
 	Judge   SeriesID // the writer who gave it its state, if that was another
 	Service string
-	Live    bool // in a Board: the writer is connected, and answers. In a Post: see [Post.KnowsNeighbours]
+	Live    bool // in a Board: the writer is connected, and answers
 }
 
 // Floor is the mark as a store keeps it.
@@ -87,9 +87,9 @@ type (
 		Lacks   SeriesID    // if not 0, it has served, and its store lacks something that this writer wrote
 		Failing bool        // the store does not answer, so another replica would serve better
 		Doubted Epochs      // its mark covers no commit of these, since it lacks a part there whose outcome it awaits
-		Awaited bool        // a write waits for this count to be on disk. An earlier release answers sooner
+		Awaited bool        // a write waits for this count to be on disk
 
-		// These differ for each acceptor. An earlier release leaves them 0.
+		// These differ for each acceptor.
 		Check  uint32 // rises whenever it wants [Commits]
 		Covers uint64 // it had been told this position before it raised its mark
 
@@ -102,7 +102,6 @@ type (
 		Version uint32 // of the board, within its session
 		Post    uint32 // the version of the post that it has taken in, and saved
 		Marks   []StoreMark
-		Lists   bool // the acceptor answers [Post.Check], as one of an earlier release does not
 	}
 
 	// Commits is one piece of the answer to [Post.Check]: every part that the acceptor knows the participant's services to
@@ -125,7 +124,6 @@ type (
 	}
 
 	// Show asks an acceptor to list a part that the participant's store holds, before any vote for it is sent.
-	// It goes only to one whose [Board] has Lists.
 	Show struct {
 		Part
 		Roster Roster // which proves that the service takes part
@@ -161,10 +159,6 @@ type (
 	// Marks is a record of the log, and is how acceptors pass marks on.
 	Marks struct{ All []StoreMark }
 )
-
-// KnowsNeighbours reports whether the sender can tell another service's parts from its own in [Commits]. An earlier release
-// cannot, and never sets this field of its mark.
-func (p Post) KnowsNeighbours() bool { return p.Own.Live }
 
 func (Claim) message()    {}
 func (Bound) message()    {}

@@ -12,6 +12,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -38,7 +39,7 @@ func (g *group) intrudeWith(p *config.Profile, acceptor int, hear func(*intruder
 	config := p.TLS()
 	config.InsecureSkipVerify, config.VerifyConnection = true, nil
 	in := &intruder{hear: hear}
-	in.endpoint = transport.NewEndpoint(transport.Config{TLS: config}, in)
+	in.endpoint = transport.NewEndpoint(transport.Config{TLS: config, Protocols: []string{node.Protocol}}, in)
 	in.endpoint.Dial(g.address(acceptor), pki.AcceptorName(uint16(acceptor)))
 	in.loop = must(transport.Listen(g.Context(), "127.0.0.1:0", in.endpoint, func(time.Duration) time.Duration { return transport.Never }))
 	g.Cleanup(func() { in.loop.Close() })

@@ -31,10 +31,10 @@ const (
 	flagKey
 	flagFirst
 
-	flagNoResult = flagFailed              // which no instruction has
-	flagLasting  = flagFatal               // likewise. An earlier release passes over it
-	flagSharded  = protocol.FirstShardFlag // in the place of flagWhole, which no reply has
-	flagDeclines = flagKey                 // likewise. An earlier release takes them for the value, which it ignores in a joined call
+	flagNoResult = flagFailed // which no instruction has
+	flagLasting  = flagFatal  // likewise. An earlier release passes over it
+	flagSharded  = flagWhole  // which no reply has
+	flagDeclines = flagKey    // likewise. An earlier release takes them for the value, which it ignores in a joined call
 )
 
 // ErrMalformed means that bytes are not what they should be the encoding of.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -201,7 +202,8 @@ func (d *dial) fail(now time.Duration, err error) {
 
 func (d *dial) sessionEnded(now time.Duration) {
 	d.urgent, d.mayLinger, d.retryAt = true, true, now+minRedialGap
-	d.noteRefusal(now, d.session.refusal)
+	own, _ := d.session.over.(refusal)
+	d.noteRefusal(now, cmp.Or(own, d.session.refusal))
 	d.fullKnocks = d.fullKnocks || d.session.mayHaveBeenBlocked()
 	// The next handshake then repeats itself slowly: a listener can tell nobody to wait until it has read their repeats.
 	d.crowded, d.hadSession, d.session = d.session.inCrowd(), true, nil

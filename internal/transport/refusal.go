@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// A refusal is why a listener will not have a session. It follows the header of the goodbye.
+// A refusal is why one end will not have a session. It follows the header of the goodbye.
 type refusal string
 
 const maxRefusalBytes = 512
 
 func (r refusal) Error() string { return string(r) }
 
-// Refuse is like Close, but the dialer is told why, and waits a while before it dials again.
+// Refuse is like Close, but the peer is told why, and the dialer waits a while before it dials again.
 func (e *Endpoint) Refuse(p Peer, why error) {
 	if s, text := e.byPeer.Get(p), why.Error(); s != nil {
 		e.end(s, refusal(text[:min(len(text), maxRefusalBytes)]))

@@ -14,6 +14,7 @@ type codec struct {
 	reading  bool
 	v5       bool // see v5.go
 	lossy    bool // version 5 had no room for something that was written
+	retired  bool // the reader has failed because the sender is too old
 	optional bool // the reader is in [codec.added]
 	saving   bool // what is written goes to disk
 	failed   bool

@@ -32,17 +32,22 @@ func (c *codec) leaveOut(fields func()) {
 	c.buf = c.buf[:at]
 }
 
-// modernBit is added to a Hello's version.
-const modernBit = 1 << 40
+// retire ends the reading of a program from before release 3970b333. Those wrote version 5 too, and each lacks a flag
+// that the release always sets. Only the acceptors of 9d016a19 cannot be told from the release's.
+func (c *codec) retire(flagged bool) {
+	if c.reading && !c.failed && !flagged {
+		c.retired = true
+		c.require(false)
+	}
+}
 
 func (c *codec) helloVersion5(m *protocol.Hello) {
-	version := m.Version
-	if m.Modern {
-		version |= modernBit
-	}
+	const flag = 1 << 40
+	version := m.Version | flag
 	uvarint(c, &version)
+	c.retire(version&flag != 0)
 	if c.reading {
-		m.Version, m.Modern = version&^modernBit, version&modernBit != 0
+		m.Version = version &^ flag
 	}
 }
 
@@ -68,7 +73,8 @@ func (c *codec) keyedMark5(m *protocol.StoreMark, key *string) {
 	c.bool(&m.Live)
 }
 
-// ownMark5 is the start of a Post. The mark's judge stands for the former mark, and its key holds six more fields.
+// ownMark5 is the start of a Post. The mark's judge stands for the former mark, its key holds six more fields, and
+// Live is the release's flag.
 func (c *codec) ownMark5(m *protocol.Post) {
 	var key string
 	if !c.reading && m.Check != 0 {
@@ -77,12 +83,13 @@ func (c *codec) ownMark5(m *protocol.Post) {
 		key = string(out.buf)
 	}
 	own := m.Own
-	own.Judge = m.Former
+	own.Judge, own.Live = m.Former, true
 	c.keyedMark5(&own, &key)
 	if !c.reading {
 		return
 	}
-	m.Former, own.Judge = own.Judge, 0
+	c.retire(own.Live)
+	m.Former, own.Judge, own.Live = own.Judge, 0, false
 	m.Own = own
 	if key != "" {
 		in := codec{buf: []byte(key), reading: true}

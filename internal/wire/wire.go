@@ -37,6 +37,9 @@ var (
 	ErrMalformed = errors.New("wire: malformed envelope")
 	// ErrVersion means that the envelope was written by a build with another format.
 	ErrVersion = errors.New("wire: unknown format version")
+	// ErrRetired means that the sender is of a release that this one does not work with.
+	ErrRetired = errors.New("is from before release 3970b333, and cannot work with later ones: " +
+		"upgrade it, which keeps all its data; see docs/guides/upgrading.md")
 )
 
 // An Encoder builds one envelope at a time. The zero value is ready to use, and writes the latest version.
@@ -148,7 +151,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			c.leaveFrame(rest)
 		}
 		if !c.count(1) || c.traced {
-			return items, ErrMalformed
+			return items, c.err()
 		}
 		switch items = c.items; {
 		case m != nil:
@@ -185,6 +188,13 @@ func (d *Decoder) DecodeList(blob []byte) (list protocol.List, err error) {
 		return protocol.List{}, ErrMalformed
 	}
 	return list, nil
+}
+
+func (c *codec) err() error {
+	if c.retired {
+		return ErrRetired
+	}
+	return ErrMalformed
 }
 
 // VersionOf returns the version of an envelope, a record or a list.

@@ -8,6 +8,6 @@
 
 **Fix.** A post says that its sender knows better, in a field that earlier releases leave unset. Only such a process is listed its neighbours' parts.
 
-**Test.** `TestAnEarlierReleaseIsListedNoNeighboursPart`.
+**Test.** Such a service is now refused altogether: `TestProgramsFromBeforeTheReleaseAreRefused` (`verify/e2e/upgrade`).
 
 **Cost.** core-1001 remains in a store until all of its services are upgraded.

@@ -48,7 +48,6 @@ var checks = []check{
 	{"moves of slots", []string{shardHost, service, store, shard}, false, goTest("verify/e2e/shards", "TestARepairKeepsTheRowsOfADisk.*|TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
 	{"pasts of shards", []string{shard}, false, goTest("verify/e2e/shards", "TestABackupFromAnother.*|TestAShardThatGivesWay.*|TestAFormerOwnerThatIsRestoredFromAn.*|TestARestoredLeftoverIsKept.*|TestAfterGrowingTwice.*")},
 	{"whole services", []string{protocol}, false, goTest("verify/e2e/shards", "TestAnEmptyStoreDoesNotReplace.*")},
-	{"old clients", []string{protocol}, false, goTest("internal/protocol/acceptor", "TestAClientFromBeforeShards.*")},
 	{"awaiting shards", []string{service, client}, false, goTest("verify/e2e/shards", "TestAwaitingAServiceFails.*|TestAShardRefusesAnID.*")},
 	{"tags of parts", []string{service}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},

@@ -25,9 +25,6 @@ var shardBugs = []bug{
 	{"new-shard-counts-as-restore", "A move takes each shard's first tenure for a restore.", []edit{
 		{shard, "restores += uint64(t.Restores)", "restores += t.Tenure - 1"},
 	}},
-	{"old-client-hears-first-shard", "An acceptor lets a client from before shards take the first one's word for its service.", []edit{
-		{protocol, "return to.BeforeShards && len(m.Body) > 0", "return false && len(m.Body) > 0"},
-	}},
 	{"decline-at-another-shard", "A try commits its work at one shard, though another shard of that service has declined.", []edit{
 		{"internal/steps", "t.failIfBeside(t.Declines[earlier:], t.Receipts)", "_ = earlier"},
 	}},

@@ -21,8 +21,6 @@ const pieceBytes = 256 << 10
 
 // A trustee is another acceptor's session, as far as this file goes.
 type trustee struct {
-	modern bool // see [protocol.Hello]. An earlier release keeps no lists
-
 	pieces       []protocol.Entrust // that it has yet to save
 	piecesSaved  uint64
 	bequeathed   bool
@@ -124,7 +122,7 @@ func (bd *binder) notePassedOn(part protocol.Part) bool {
 // bequeath gives the whole record to a member of our successor, or to one of our own with a new disk, and reports whether
 // that has saved it.
 func (bd *binder) bequeath(to *session) (saved bool) {
-	if !to.bequeathed && to.modern {
+	if !to.bequeathed {
 		to.bequeathed = true
 		for some := range slices.Chunk(passable(bd.all()), bindingsPerMessage) {
 			bd.entrust(to, protocol.Entrust{Bindings: some})
@@ -137,7 +135,7 @@ func (bd *binder) bequeath(to *session) (saved bool) {
 			bd.entrustRecords(to, records, protocol.Entrust{})
 		}
 	}
-	return to.bequeathed && len(to.pieces) == 0
+	return len(to.pieces) == 0
 }
 
 func anyID(protocol.ID) bool { return true }
@@ -170,11 +168,11 @@ func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Member
 		if m.session == nil || !to.Has(i) {
 			continue
 		}
-		if m.session.modern && (sent.to != m.session || sent.position < e.listedUpTo) {
+		if m.introduced && (sent.to != m.session || sent.position < e.listedUpTo) {
 			bd.entrustRecords(m.session, records, protocol.Entrust{})
 			*sent = entrusted{m.session, e.listedUpTo, m.session.piecesSaved + uint64(len(m.session.pieces))}
 		}
-		if !m.introduced || m.session.modern && m.session.piecesSaved < sent.piece {
+		if !m.introduced || m.session.piecesSaved < sent.piece {
 			awaited.Add(i)
 		}
 	}
@@ -200,7 +198,8 @@ func (bd *binder) askToCover(service string) {
 		return
 	}
 	for i := range bd.peers.members {
-		if to := bd.peers.members[i].session; to != nil && to.modern && !to.askedToCover[service] {
+		m := &bd.peers.members[i]
+		if to := m.session; to != nil && m.introduced && !to.askedToCover[service] {
 			if to.askedToCover == nil {
 				to.askedToCover = map[string]bool{}
 			}

@@ -114,8 +114,8 @@ func (gs *groups) welcome(s *session) (outsider bool) {
 	if outsider {
 		gs.outsiders = append(gs.outsiders, s)
 	}
-	if s.Group < gs.cfg.Group { // which may have a record to hand over
-		gs.net.Send(s.peer, protocol.Hello{Modern: true})
+	if s.Group < gs.cfg.Group && !s.Speaks(protocol.Version6) { // it hands its record over only after a Hello
+		gs.net.Send(s.peer, protocol.Hello{})
 	}
 	return outsider
 }
@@ -143,8 +143,6 @@ func (a *Acceptor) fromOutsider(from protocol.Peer, m protocol.Message) {
 		a.groups.outsiders[i].findings.saved = m.UpTo
 	case protocol.Marks:
 		a.binder.onPassedMarks(m)
-	case protocol.Hello:
-		a.binder.noteRelease(a.groups.outsiders[i], m)
 	case protocol.Entrust:
 		if a.stage < protocol.Retiring { // as for findings
 			a.binder.onEntrust(a.groups.outsiders[i], m)

@@ -133,11 +133,8 @@ func (ho *handover) unacknowledged(s *series) int {
 }
 
 func (ho *handover) offerSeries(s *series) {
-	m := protocol.HandoverOffer{Series: s.Series, Settled: s.expiry.SettledFloors()}
+	m := protocol.HandoverOffer{Series: s.Series, Settled: s.expiry.SettledFloors(), Unrestarted: s.closedUnrestarted}
 	for _, to := range ho.groups.outsiders {
-		if m.Unrestarted = nil; to.modern {
-			m.Unrestarted = s.closedUnrestarted
-		}
 		if to.Group == ho.successor {
 			ho.net.Send(to.peer, m)
 		}

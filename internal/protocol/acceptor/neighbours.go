@@ -43,7 +43,7 @@ func (bd *binder) moveName(service string, from, to protocol.StoreID) {
 }
 
 func (bd *binder) neighbours(s *session) []string {
-	if len(s.Services) == 0 || s.post.Version > 0 && !s.post.KnowsNeighbours() {
+	if len(s.Services) == 0 {
 		return nil
 	}
 	names := bd.namesIn[bd.bindings[s.Services[0]].Store.Data()] // it is sent floors before it has made its claim

@@ -18,7 +18,7 @@ func TestAnAcceptorThatReturnsIsToldAllThatAWordGaveUp(t *testing.T) {
 	b.Disconnected(b.now, b.peers.members[1].session.peer)
 	b.sent = nil
 	b.Connected(b.now, firstOfCrowd, protocol.Identity{Role: protocol.RoleAcceptor, Member: 1})
-	b.Receive(b.now, firstOfCrowd, protocol.Hello{Version: 1, Informed: true, Modern: true})
+	b.Receive(b.now, firstOfCrowd, protocol.Hello{Version: 1, Informed: true})
 	if !slices.ContainsFunc(b.sent, func(m protocol.Message) bool {
 		marks, _ := m.(protocol.Marks)
 		return slices.Contains(marks.All, mark)

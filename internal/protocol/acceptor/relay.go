@@ -123,11 +123,7 @@ func (cr *callRelay) onResponse(from *session, m protocol.Response) {
 	if !from.has(m.Service) {
 		cr.misconduct.Impersonations++
 	} else if to := cr.peers.sessions[m.To]; to != nil && to.Role == protocol.RoleClient && (to.isPausing() || to.mayAddress(m.Service)) {
-		reply := protocol.Response{Tag: m.Tag, Service: m.Service, Body: m.Body}
-		if m.Misleads(&to.Identity) {
-			reply.Body, reply.Why = nil, &protocol.Why{Cause: protocol.Invalid, Service: m.Service, Reason: tooOldForShards}
-		}
-		cr.relay(from, to, len(m.Body), reply)
+		cr.relay(from, to, len(m.Body), protocol.Response{Tag: m.Tag, Service: m.Service, Body: m.Body})
 	}
 }
 

@@ -10,9 +10,8 @@ import (
 
 // The reasons for refusing a request that names a service.
 const (
-	mayNotAddress   = "this client's credential may not address it"
-	tooOldForShards = "it has shards, and this client's release would ask only the first: upgrade the client"
-	noSuchService   = "the acceptors know of no credential for it: check the name, or issue one and start the service"
+	mayNotAddress = "this client's credential may not address it"
+	noSuchService = "the acceptors know of no credential for it: check the name, or issue one and start the service"
 )
 
 // A Hashed is a submission whose id has been checked, which one thread can do for another. It has no encoding, so no peer can send one.
