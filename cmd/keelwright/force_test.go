@@ -57,7 +57,7 @@ func forceWhatTwoLostDisksLeftLocked(t *testing.T, size int) {
 		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprintf("c/acceptor-%d/data", lost))); err != nil {
 			t.Fatal(err)
 		}
-		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml", lost))
+		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml --authority c/authority.toml", lost))
 		serve(lost)
 	}
 	for id := 2; id < size-1; id++ {
@@ -120,7 +120,7 @@ func TestAnOperatorLearnsTheIDOfAPartWhoseEpochIsLost(t *testing.T) {
 		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprintf("c/acceptor-%d/data", lost))); err != nil {
 			t.Fatal(err)
 		}
-		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml", lost))
+		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml --authority c/authority.toml", lost))
 	}
 	serveAll()
 

@@ -24,6 +24,7 @@ func issueCommand() *cobra.Command {
 
 A service's profile votes for the services that it names, and for no other. A client's may
 address only those that it names. Give each application a client's name of its own.
+Two services' credentials must have all of their names in common, or none.
 
 No acceptor needs restarting: they trust whatever the cluster's authority has signed, and know a
 new service once it connects. They then remember it, until its credential is revoked and they restart.`,
@@ -57,6 +58,9 @@ new service once it connects. They then remember it, until its credential is rev
 	// --any-service saves a new credential when a client comes to use another service; that was not measured. It is off because
 	// a stolen key could then change every service's data. Turn it on for a gateway or a tool. See journal/operator-defaults.md.
 	cmd.Flags().BoolVar(&anyService, "any-service", false, "let a client address every service, including those that are added later")
+	// --replace changes a service's names with no downtime; there is no gain to measure. It is off because two credentials
+	// then overlap until the old one is revoked. Turn it on to add or drop a name. See journal/bugs, core-124.
+	cmd.Flags().BoolVar(&order.Replace, "replace", false, "change a service's names: mark the credentials that share any as replaced")
 	cmd.Flags().StringVarP(&order.Path, "out", "o", "", "the `FILE` to write; by default in services/, clients/ or admins/ beside the authority")
 	jsonFlag(cmd, &asJSON)
 	return cmd

@@ -46,6 +46,11 @@ var shells = make(chan struct{}, 8)
 
 func newShell(t *testing.T) shell {
 	t.Parallel()
+	return newShellAlone(t)
+}
+
+// newShellAlone is for a test that cannot be parallel.
+func newShellAlone(t *testing.T) shell {
 	shells <- struct{}{}
 	t.Cleanup(func() { <-shells })
 	dir := t.TempDir()

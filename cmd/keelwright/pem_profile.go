@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/pki"
 )
 
 func pemProfileCommand() *cobra.Command {
@@ -37,6 +38,9 @@ for every client, service and admin. An acceptor needs a copy of its own profile
 			p, err := a.WithPEM(args[0], files)
 			if err != nil {
 				return err
+			}
+			if p.Identity.Role == pki.RoleService && len(p.Identity.Services) > 1 {
+				return fmt.Errorf("%s names %w", args[0], pki.ErrSeveralNames)
 			}
 			if err := p.Save(out); errors.Is(err, fs.ErrExist) {
 				return fmt.Errorf("%s exists, and is never overwritten: choose another file with --out", out)

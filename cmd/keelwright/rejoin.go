@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,14 +16,16 @@ import (
 
 func rejoinCommand() *cobra.Command {
 	var (
-		flags  acceptorFlags
-		asJSON bool
+		flags     acceptorFlags
+		asJSON    bool
+		authority string
 	)
 	cmd := &cobra.Command{
 		Use:   "rejoin",
 		Short: "Make a new data directory for an acceptor that lost its disk",
 		Long: `Make a new data directory for an acceptor whose old one is gone. A usable one is refused.
-So is a profile that lists a machine which the other acceptors have replaced.
+So is a profile that lists a machine which the other acceptors have replaced. If none
+of them answers, give --authority, which has every replacement and revocation.
 
 The directory records that earlier votes were lost, so that their absence is never taken for
 "never voted". Once started, the acceptor takes part in new transactions and copies past
@@ -38,10 +40,8 @@ shows every acceptor serving, and no missing lists.`,
 			if err != nil {
 				return err
 			}
-			if err := checkCurrent(cmd.Context(), p); err != nil {
-				return err
-			}
-			if err := server.Rejoin(vfs.Default, p); err != nil {
+			isCurrent := func() error { return checkCurrent(cmd.Context(), p, authority) }
+			if err := server.RejoinIf(vfs.Default, p, isCurrent); err != nil {
 				return err
 			}
 			if asJSON {
@@ -52,6 +52,7 @@ shows every acceptor serving, and no missing lists.`,
 		},
 	}
 	flags.register(cmd)
+	cmd.Flags().StringVar(&authority, "authority", "", "the cluster's authority `FILE`, which is needed only if no other acceptor answers")
 	jsonFlag(cmd, &asJSON)
 	return cmd
 }
@@ -61,23 +62,29 @@ const peersWait = 2 * time.Second
 
 // checkCurrent refuses a profile from before a replacement in its group, and saves the revocations that it lacks.
 // An empty disk would take the old machine for a member, and count the true ones as lost.
-func checkCurrent(ctx context.Context, p *config.Profile) error {
-	if p.Server == nil {
-		return nil // it is refused for that
-	}
+func checkCurrent(ctx context.Context, p *config.Profile, authorityPath string) error {
 	ctx, cancel := context.WithTimeout(ctx, peersWait)
 	defer cancel()
 	keyring := config.NewKeyring(p, time.Now)
 	members := config.InGroup(config.Acceptors(nil, admin.AskPeers(ctx, p, keyring)), p.Self().Group())
-	if len(members) == 0 && len(p.Acceptors) > 1 {
-		slog.Warn("no other acceptor could say whether this profile is current, so copy it afresh from the cluster's folder if you have not")
+	if len(members) == 0 && len(p.Acceptors) > 1 && authorityPath == "" {
+		return errors.New("no other acceptor could say whether this profile is current, so nothing was changed: " +
+			"start one of them, or give the cluster's authority.toml with --authority")
+	}
+	if authorityPath != "" {
+		a, err := config.LoadAuthority(authorityPath)
+		if err != nil {
+			return err
+		}
+		if a.Cluster != p.Cluster {
+			return fmt.Errorf("%s is the authority of another cluster, so nothing was changed", authorityPath)
+		}
+		keyring.RestoreRevoked(a.Trust().Revoked)
+		members = append(members, config.InGroup(a.Acceptors, p.Self().Group())...)
 	}
 	if news := p.Unlisted(members); len(news) > 0 {
 		return fmt.Errorf("this profile is from before acceptor %d was replaced by the machine at %s, so nothing was changed. Copy this acceptor's profile from the cluster's folder, "+
 			"or give that entry of this one the new address and `generation = %d`", news[0].ID, news[0].Address, news[0].Generation)
 	}
-	if err := keyring.SaveRevoked(); err != nil {
-		slog.Warn("cannot save a revocation", "err", err)
-	}
-	return nil
+	return keyring.SaveRevoked()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/server"
 )
 
 // The client asks as a console does, with a profile from before the revocation. The revoked acceptor is the first to answer,
@@ -60,7 +61,9 @@ func (s shell) leaveOnlyARevokedAcceptor(edited bool) *admin.Client {
 	if err := errors.Join(os.Remove(path), profile.Save(path), os.RemoveAll(profile.Server.Dir)); err != nil {
 		s.Fatal(err)
 	}
-	s.ok("rejoin -p revoked/acceptor.toml")
+	if err := server.Rejoin(nil, must(config.Load(path))); err != nil { // a thief skips the command's checks
+		s.Fatal(err)
+	}
 	s.start("serve -p revoked/acceptor.toml", nil)
 	s.await("the revoked acceptor to answer", func() bool { return len(admin.Silent(console.Status(s.ctx))) == 2 })
 	return console

@@ -85,10 +85,7 @@ func TestACommandWithAnOldProfileDoesNotBelieveARevokedAcceptor(t *testing.T) {
 func TestARestartedClientDoesNotBelieveARevokedAcceptor(t *testing.T) {
 	for _, profile := range []string{"in a file", "as text"} {
 		t.Run(profile, func(t *testing.T) {
-			s := newShell(t)
-			if profile == "as text" {
-				knownbug.MayFail(t, "limit-3")
-			}
+			s := newShellAlone(t) // it sets a variable
 			s.found(1)
 			if err := os.CopyFS(filepath.Join(s.dir, "old"), os.DirFS(filepath.Join(s.dir, "c"))); err != nil {
 				t.Fatal(err)
@@ -103,12 +100,17 @@ func TestARestartedClientDoesNotBelieveARevokedAcceptor(t *testing.T) {
 			s.ok("rotate c/acceptor-0/acceptor.toml --authority c/authority.toml")
 			acceptor := s.start("serve -p c/acceptor-0/acceptor.toml", nil)
 			s.eventually("revoke --replaced --authority c/authority.toml", "saved by acceptors 0")
-			first := must(dial(s.ctx))
+			saved := s.dir + "/old/client.toml?*"
 			if profile == "as text" {
-				time.Sleep(time.Second)
-			} else {
-				s.await("the client to save the revocation", func() bool { return len(must(filepath.Glob(s.dir+"/old/client.toml?*"))) > 0 })
+				if _, err := dial(s.ctx); !strings.Contains(fmt.Sprint(err), config.StateDirVariable) {
+					t.Fatalf("with nowhere to save a revocation, Dial gave %v", err)
+				}
+				state := t.TempDir()
+				t.Setenv(config.StateDirVariable, state)
+				saved = state + "/*.revoked"
 			}
+			first := must(dial(s.ctx))
+			s.await("the client to save the revocation", func() bool { return len(must(filepath.Glob(saved))) > 0 })
 			first.Close()
 			s.terminate(acceptor)
 

@@ -45,7 +45,7 @@ func TestAGroupThatLostTwoDisksCanStillBeChanged(t *testing.T) {
 		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprintf("c/acceptor-%d/data", lost))); err != nil {
 			t.Fatal(err)
 		}
-		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml", lost))
+		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml --authority c/authority.toml", lost))
 	}
 	for id := range 3 {
 		serve(id, "")
@@ -87,7 +87,7 @@ func TestAGroupThatLostTwoDisksCanStillBeChanged(t *testing.T) {
 		if err := os.RemoveAll(filepath.Join(s.dir, fmt.Sprintf("c/acceptor-%d/data", id))); err != nil {
 			t.Fatal(err)
 		}
-		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml", id))
+		s.ok(fmt.Sprintf("rejoin -p c/acceptor-%d/acceptor.toml --authority c/authority.toml", id))
 	}
 	for id := 16; id < 19; id++ {
 		serve(id, "")

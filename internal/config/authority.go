@@ -138,7 +138,7 @@ func (a *Authority) issue(id pki.Identity, server *ServerSettings) (*Profile, er
 			a.Issued[i].Replaced = true
 		}
 	}
-	a.Issued = append(a.Issued, Issue{Credential: c, Generation: id.Generation})
+	a.Issued = append(a.Issued, Issue{Credential: c, Generation: id.Generation, Services: severalNames(id)})
 	return p, nil
 }
 

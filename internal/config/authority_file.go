@@ -5,9 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/keelwright/keelwright/internal/pki"
 )
+
+// authorityWithNames is the version of an authority whose ledger has a credential with several names.
+// Any other is still written as version 1, which earlier releases read.
+const authorityWithNames = 2
 
 // authorityFile is an Authority as it is written.
 type authorityFile struct {
@@ -31,6 +36,9 @@ func (a *Authority) Save(path string) error {
 		return err
 	}
 	f := authorityFile{Version: pki.FormatVersion, Cluster: a.Cluster, GroupSize: largestGroup(a.Acceptors), ValidFor: a.ValidFor.String(), Acceptors: a.Acceptors, Retired: a.Retired, Issued: a.Issued, Services: a.services}
+	if slices.ContainsFunc(a.Issued, func(i Issue) bool { return i.Services != nil }) {
+		f.Version = authorityWithNames
+	}
 	f.Authority = credentialFile{CA: certificatePEM(a.ca.Cert), Key: key, Trust: trustPEM(a.trust)}
 	f.Issuer = issuerFileOf(a.issuer, "")
 	if a.Rotating() {
@@ -59,7 +67,7 @@ func LoadAuthority(path string) (*Authority, error) {
 
 func parseAuthority(text []byte) (*Authority, error) {
 	var f authorityFile
-	if err := decode(text, &f); err != nil {
+	if err := decode(text, &f, authorityWithNames); err != nil {
 		return nil, err
 	}
 	if size := largestGroup(f.Acceptors); cmp.Or(f.GroupSize, size) != size {

@@ -59,17 +59,21 @@ func verify(k *Keyring, files issuer.Files, serverName string) (pki.Credential, 
 func TestASPIFFEIDCarriesAnIdentity(t *testing.T) {
 	o := newOutside(t)
 	for path, want := range map[string]pki.Identity{
-		"service/yard":             {Role: pki.RoleService, Name: "yard", Services: []string{"yard"}},
-		"service/port/yard/reefer": {Role: pki.RoleService, Name: "port", Services: []string{"yard", "reefer"}},
-		"client/desk":              {Role: pki.RoleClient, Name: "desk"},
-		"client/yard/yard":         {Role: pki.RoleClient, Name: "yard", Services: []string{"yard"}},
-		"admin/on-call":            {Role: pki.RoleAdmin, Name: "on-call"},
-		"acceptor/acceptor-17/9":   {Role: pki.RoleAcceptor, Name: "acceptor-17", Acceptor: 17, Generation: 9},
+		"service/yard":           {Role: pki.RoleService, Name: "yard", Services: []string{"yard"}},
+		"service/port/yard":      {Role: pki.RoleService, Name: "port", Services: []string{"yard"}},
+		"client/desk":            {Role: pki.RoleClient, Name: "desk"},
+		"client/yard/yard":       {Role: pki.RoleClient, Name: "yard", Services: []string{"yard"}},
+		"admin/on-call":          {Role: pki.RoleAdmin, Name: "on-call"},
+		"acceptor/acceptor-17/9": {Role: pki.RoleAcceptor, Name: "acceptor-17", Acceptor: 17, Generation: 9},
 	} {
 		id, err := pki.IdentityOf(must(pki.ParseCertificates(o.issue(path)["tls.crt"]))[0])
 		if err != nil || !reflect.DeepEqual(id, want) || id.SPIFFEID("example.com", o.Cluster) != o.prefix+path {
 			t.Errorf("%s is read as %+v (%v), and written as %s", path, id, err, id.SPIFFEID("example.com", o.Cluster))
 		}
+	}
+	several := must(pki.ParseCertificates(o.issue("service/port/yard/reefer")["tls.crt"]))[0]
+	if _, err := pki.IdentityOf(several); !errors.Is(err, pki.ErrSeveralNames) {
+		t.Errorf("a certificate for two services: %v", err)
 	}
 }
 

@@ -43,6 +43,7 @@ const otherSettings = "\n## Environment variables\n\n" +
 	"| variable | meaning |\n| --- | --- |\n" +
 	"| `KEELWRIGHT_PROFILE` | The profile, for a command that is given no `--profile`, or for the Go SDK when it is given an empty path. The SDK also takes the profile's text there. |\n" +
 	"| `KEELWRIGHT_CLIENT_PROFILE`, `KEELWRIGHT_SERVICE_PROFILE` | The same, for a process that is both. The Go SDK looks at these first. |\n" +
+	"| `KEELWRIGHT_STATE_DIR` | A folder for [the revocations that a process hears of](../guides/credentials.md#revoke). A service, client or agent needs it unless it can write beside its profile. |\n" +
 	"| `KEELWRIGHT_STORE_GENERATION` | Lets a service's store [take the place of another, or be served after a restore](../guides/restoring.md). |\n" +
 	"| `KEELWRIGHT_STORE_MOVE` | Lets a store [move to another cluster](../guides/restoring.md#moving-a-store-to-another-cluster). |\n" +
 	"| `KEELWRIGHT_SHARDED` | Set to 1, it makes a service the first of [several shards](../guides/shards.md). `never` lets a new store serve a whole service [beside a stray shard](../guides/shards.md#restoring-a-shard). |\n" +

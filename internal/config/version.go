@@ -7,12 +7,15 @@ import (
 )
 
 // checkFileVersion looks at nothing but the version, since another version may have any keys.
-func checkFileVersion(text []byte) error {
+func checkFileVersion(text []byte, newest int) error {
 	head := struct {
 		Version int `toml:"version"`
 	}{Version: 1}
 	if toml.Unmarshal(text, &head) != nil {
 		return nil // decode says where
+	}
+	if head.Version == newest {
+		return nil
 	}
 	return pki.CheckVersion("the file", head.Version)
 }

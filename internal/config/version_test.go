@@ -17,9 +17,10 @@ func TestFilesCarryAVersion(t *testing.T) {
 	for _, c := range []struct {
 		name, path string
 		load       func(string) error
+		unknown    string // the next version
 	}{
-		{"a profile", saved(t, must(a.Client("web"))), func(path string) error { _, err := Load(path); return err }},
-		{"an authority", saved(t, a), func(path string) error { _, err := LoadAuthority(path); return err }},
+		{"a profile", saved(t, must(a.Client("web"))), func(path string) error { _, err := Load(path); return err }, "2"},
+		{"an authority", saved(t, a), func(path string) error { _, err := LoadAuthority(path); return err }, "3"},
 	} {
 		head, rest, ok := strings.Cut(string(must(os.ReadFile(c.path))), "\nversion = 1\n")
 		if !ok {
@@ -34,7 +35,7 @@ func TestFilesCarryAVersion(t *testing.T) {
 		if err := loadWith(""); err != nil {
 			t.Errorf("%s with no version: %v", c.name, err)
 		}
-		for _, lines := range []string{"version = 0", "version = 2", "novelty = true\nversion = 2"} {
+		for _, lines := range []string{"version = 0", "version = " + c.unknown, "novelty = true\nversion = " + c.unknown} {
 			if err := loadWith(lines); !errors.Is(err, pki.ErrVersion) || !strings.Contains(err.Error(), "run the release that wrote it") {
 				t.Errorf("%s with %q: %v", c.name, lines, err)
 			}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -20,6 +21,11 @@ import (
 // The scheme alone says who must have issued a certificate. So an external issuer can never pass for the
 // cluster's own CA, even if a bundle holds that CA.
 const spiffeScheme = "spiffe"
+
+// ErrSeveralNames is why an external certificate serves one service. Nothing keeps its issuer from giving another
+// holder some of the same names, and that holder could then stop the rest.
+var ErrSeveralNames = errors.New("several services, and an external certificate may serve only one: " +
+	"use a credential of the cluster's own authority for a store that serves several")
 
 // External reports whether a certificate has to come from an [Issuer], and not from a CA on the trust list.
 func External(cert *x509.Certificate) bool {
@@ -49,6 +55,8 @@ func parseSPIFFE(uri *url.URL) (id Identity, cluster string, err error) {
 		if id.Generation, err = strconv.ParseUint(rest[0], 10, 63); err != nil {
 			return Identity{}, "", fmt.Errorf("the certificate's generation: %w", err)
 		}
+	case id.Role == RoleService && len(rest) > 1:
+		return Identity{}, "", fmt.Errorf("the SPIFFE ID %.200q names %w", uri, ErrSeveralNames)
 	case len(rest) > 0:
 		id.Services = rest
 	case id.Role == RoleService:

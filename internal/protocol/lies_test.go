@@ -514,28 +514,6 @@ func TestASilentStrangerKeepsNoLocks(t *testing.T) {
 	}
 }
 
-// port's store serves yard too, and a thief has a credential for yard alone.
-func TestAServiceCannotStopAnotherThatSharesItsStore(t *testing.T) {
-	withOpenBug(t, "core-124", "each has its own store", func(t *testing.T, isControl bool) {
-		r := startRig(t, rigSetup{bystander: true, claims: true})
-		if r.down("port", "yard"); !isControl {
-			r.process("port").who.Services = []string{"port", "yard"}
-		}
-		r.up("port")
-		r.claims = false
-		r.up("yard")
-		thief := r.process("yard")
-		for _, l := range thief.links {
-			thief.Send(l.peer, protocol.Claim{Store: 2, Generation: 1, Confirmed: true})
-		}
-		r.run(5 * time.Second)
-		r.submit("A")
-		if r.run(5 * time.Second); !r.saw("client is told t1 committed") {
-			t.Errorf("t1 has no part at yard, and has not committed: %q", r.lines)
-		}
-	})
-}
-
 // A credential can harm only the transactions that it may take part in, and yard has no part in t1. Every disk is whole.
 func TestAServiceCannotHoldUpALookupOfAnothersTransaction(t *testing.T) {
 	withControl(t, "yard is honest", func(t *testing.T, isControl bool) {

@@ -37,6 +37,9 @@ func New(ctx context.Context, profilePath string, profileText []byte, logger *sl
 	if !slices.Contains(roles, p.Identity.Role) {
 		return nil, fmt.Errorf("%w: %s is for the role %q, and this needs %q", api.ErrInvalid, source.name, p.Identity.Role, roles[0])
 	}
+	if err := p.RequireRevokedFile(); err != nil {
+		return nil, fmt.Errorf("%w: %w", api.ErrInvalid, err)
+	}
 	keyring := config.NewKeyring(p, transport.EnvFrom(ctx).WallClock)
 	n := node.New(transport.Config{TLS: keyring.TLS(), Logger: logger})
 	n.IsService = p.Identity.Role == pki.RoleService

@@ -45,10 +45,19 @@ func (r *rig) startEmpty(name string) {
 		if _, err := r.run("serve", "--profile", r.profiles[name]); err == nil || !strings.Contains(err.Error(), "rejoin") {
 			panic(abandon{fmt.Errorf("serve on an empty disk did not ask for rejoin: %v", err)})
 		}
-		r.mustRun("rejoin", "--profile", r.profiles[name])
+		r.rejoin(name)
 	}
 	r.record.add(event{Kind: diskLost, Node: name, Text: "empty"})
 	r.start(name)
+}
+
+// rejoin follows the runbook.
+func (r *rig) rejoin(name string) {
+	_, err := r.run("rejoin", "--profile", r.profiles[name])
+	if err != nil && strings.Contains(err.Error(), "no other acceptor could say") {
+		_, err = r.run("rejoin", "--profile", r.profiles[name], "--authority", "cluster/authority.toml")
+	}
+	must(err)
 }
 
 // startDamaged spoils one file of a dead acceptor and starts it.
@@ -65,7 +74,7 @@ func (r *rig) startSpoilt(name, how string) {
 	select {
 	case <-p.done:
 		r.record.add(event{Kind: down, Node: name, Since: since})
-		r.mustRun("rejoin", "--profile", r.profiles[name])
+		r.rejoin(name)
 		r.record.add(event{Kind: diskLost, Node: name, Text: "rejoined after damage"})
 		r.start(name)
 	case <-time.After(2 * time.Second):

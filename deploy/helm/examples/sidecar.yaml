@@ -37,6 +37,7 @@ spec:
             - --service=/etc/keelwright/service.toml
             - --json
           env:
+            - {name: KEELWRIGHT_STATE_DIR, value: /var/lib/keelwright}
             - name: KEELWRIGHT_POSTGRES
               valueFrom:
                 secretKeyRef: {name: yard-database, key: url}
@@ -48,6 +49,7 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: credential, mountPath: /etc/keelwright, readOnly: true}
+            - {name: state, mountPath: /var/lib/keelwright}
             - {name: socket, mountPath: /run/keelwright}
       containers:
         # The application gets the socket, and never sees a key.
@@ -63,5 +65,7 @@ spec:
       volumes:
         - name: credential
           secret: {secretName: yard-keelwright, defaultMode: 288} # 0440
+        - name: state
+          emptyDir: {}
         - name: socket
           emptyDir: {medium: Memory}

@@ -61,6 +61,7 @@ type Order struct {
 	Names    []string      // a service's names; or a client's, and then those that it may address; or an admin's
 	Path     string        // by default in services/, clients/ or admins/ beside the authority
 	ValidFor time.Duration // by default as the authority says
+	Replace  bool          // of the credentials whose names overlap a service's
 }
 
 // Issue writes a new profile, enters it in the authority's ledger, and returns it with its path.
@@ -84,6 +85,9 @@ func (o Order) issue(a *config.Authority) (*config.Profile, error) {
 	case len(o.Names) == 0:
 		return nil, errors.New("a credential needs a name")
 	case o.Role == "service":
+		if err := a.ClearOverlaps(o.Names, o.Replace); err != nil {
+			return nil, err
+		}
 		return a.Service(o.Names...)
 	case o.Role == "client":
 		return a.Client(o.Names[0], o.Names[1:]...)
