@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug found since `df0bf7a`: how it showed, its cause, the fix, its test and what the fix cost.
-The open ones are in [the known issues](../../README.md#known-issues). [Earlier bugs](../earlier-bugs.md) are in one table.
+The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bugs](../earlier-bugs.md) are in one table.
 
 | id | what went wrong | state |
 | --- | --- | --- |

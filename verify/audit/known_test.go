@@ -4,23 +4,43 @@ package main
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-func TestEveryMarkNamesAScenarioAndAKnownIssue(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func readPage(t *testing.T, path string) string {
+	text, err := os.ReadFile("../../" + path)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return string(text)
+}
+
+func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
+	known := readPage(t, "docs/known-issues.md")
+	row := regexp.MustCompile(`(?m)^\| (\[[\w-]+\])\(.*\| (?:partly )?open \|$`)
+	open := row.FindAllStringSubmatch(readPage(t, "journal/bugs/README.md"), -1)
+	if len(open) == 0 {
+		t.Fatal("the index of bugs has no open one, so this test no longer reads it")
+	}
+	for _, bug := range open {
+		if !strings.Contains(known, bug[1]) {
+			t.Errorf("%s is open in journal/bugs/README.md, and is not in docs/known-issues.md", bug[1])
+		}
+	}
+}
+
+func TestEveryMarkNamesAScenarioAndAKnownIssue(t *testing.T) {
+	known := readPage(t, "docs/known-issues.md")
 	for _, m := range knownBugs {
 		for _, name := range m.scenarios {
 			if !slices.ContainsFunc(scenarios, func(sc scenario) bool { return sc.name == name }) {
 				t.Errorf("there is no scenario %s", name)
 			}
 		}
-		if !strings.Contains(string(readme), "["+m.bug+"]") {
+		if !strings.Contains(known, "["+m.bug+"]") {
 			t.Errorf("%s is not among the known issues, so remove its mark from %s", m.bug, m.scenarios)
 		}
 	}
