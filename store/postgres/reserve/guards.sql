@@ -220,7 +220,7 @@ END;
 
 {{- else if .Backs}}
 {{/* The server checks no foreign key for a session in the replica role, so this checks that of the guard below. */}}
-IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Backs.Parent}}::regclass AND tgname = '{{.Name}}') AND {{template "owns" (printf "%s::regclass" (literal .Backs.Parent))}} THEN
+IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Backs.Parent}}::regclass AND tgname = '{{.Name}}') AND has_table_privilege({{literal .Backs.Parent}}::regclass, 'TRIGGER') THEN
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp AS ${{.Name}}$
 BEGIN
 	{{- template "let a copy of the store pass" .}}
@@ -239,6 +239,18 @@ CREATE TRIGGER {{.Name}} AFTER UPDATE OR DELETE ON {{.Backs.Parent}} FOR EACH RO
 WHEN (current_setting('session_replication_role') = 'replica') EXECUTE FUNCTION {{.Schema}}.{{.Name}}();
 END IF;
 {{.NextStep}}{{template "guard against the replica role" .Name}}
+{{.NextStep}}{{.MayWait}}
+DECLARE
+	statements text := (SELECT string_agg(format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER %I', tgrelid::regclass, tgname), '; ') FROM pg_trigger
+		WHERE tgname = '{{.Name}}' AND tgenabled <> 'A' AND {{literal .Backs.Parent}}::regclass IN (tgrelid, pg_partition_root(tgrelid)));
+BEGIN
+	IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Backs.Parent}}::regclass AND tgname = '{{.Name}}') THEN
+		RAISE insufficient_privilege USING MESSAGE = format('a session in the replica role could delete the parent of a held row: call Migrate as the owner of %s too, '
+			'or run GRANT TRIGGER ON %1$s TO %2$I', {{literal .Backs.Parent}}, current_user);
+	ELSIF statements IS NOT NULL THEN
+		RAISE insufficient_privilege USING MESSAGE = 'a session in the replica role could delete the parent of a held row: have the owner of each table run ' || statements;
+	END IF;
+END;
 
 {{- else}}
 {{/*

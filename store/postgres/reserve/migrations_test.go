@@ -1,6 +1,8 @@
 package reserve_test
 
 import (
+	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/knownbug"
@@ -37,33 +39,88 @@ func TestAnEarlierReleasesPartUndoesNothingInANewerTable(t *testing.T) {
 	}
 }
 
+// A part that may run the application's code is refused before its vote. Any other waits for an operator if it aborts.
 func TestAnAbortSparesAChildThatIsOlderThanItsClaim(t *testing.T) {
 	const (
 		orphan = `SET LOCAL session_replication_role = replica; INSERT INTO fees VALUES (1)`
-		ownFee = `CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
-			'BEGIN INSERT INTO fees VALUES (NEW.id); RETURN NULL; EXCEPTION WHEN unique_violation THEN RETURN NULL; END';
-			CREATE TRIGGER charge AFTER INSERT ON quays FOR EACH ROW EXECUTE FUNCTION charge();`
+		act    = `CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'; CREATE TRIGGER act `
 	)
+	for name, c := range map[string]struct {
+		setUp   string
+		refused bool
+	}{
+		"the replica role":             {orphan, false},
+		"a trigger for each statement": {act + `AFTER DELETE ON fees EXECUTE FUNCTION act();` + orphan, true},
+		"hidden, and the part ran a trigger": {`ALTER TABLE fees ENABLE ROW LEVEL SECURITY;` +
+			act + `AFTER INSERT ON quays FOR EACH ROW EXECUTE FUNCTION act();` + orphan, true},
+		"a key that is not valid": {`ALTER TABLE fees DROP CONSTRAINT fees_quay_fkey; INSERT INTO fees VALUES (1);
+			ALTER TABLE fees ADD FOREIGN KEY (quay) REFERENCES quays ON DELETE SET NULL NOT VALID`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := emptyHarbor(t)
+			h.Do(quayTable, feeTable, c.setUp)
+			h.actAsClerk("TRUNCATE ON fees", quays)
+			h.serve(claimQuay, quays)
+			h.ok(h.send(2, "2"), h.abort(2)) // the control
+			if c.refused {
+				h.want(h.send(1, "1"), errFailed, "had no parent")
+			} else {
+				h.ok(h.send(1, "1"))
+				h.want(h.abort(1), errFailed, "had no parent")
+			}
+			h.wantNumber(`SELECT count(quay) FROM fees`, 1)
+			h.Do(`DELETE FROM fees`)
+			h.ok(h.abort(1))
+		})
+	}
+}
+
+// Its abort could not tell the rows that these change from an orphan.
+func TestAPartWhoseAbortWouldSeemToCascadeGetsNoVote(t *testing.T) {
+	const function = `CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS `
 	for name, setUp := range map[string]string{
-		"the replica role":      orphan,
-		"beside the part's own": ownFee + orphan,
-		"a trigger for each statement": `CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-			CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act();` + orphan,
-		"a key that is not valid": `ALTER TABLE fees DROP CONSTRAINT fees_quay_fkey; INSERT INTO fees VALUES (1);
-			ALTER TABLE fees ADD FOREIGN KEY (quay) REFERENCES quays ON DELETE SET NULL NOT VALID`,
+		"its own child": function + `'BEGIN INSERT INTO fees VALUES (NEW.id); RETURN NULL; END';
+			CREATE TRIGGER act AFTER INSERT ON quays FOR EACH ROW EXECUTE FUNCTION act()`,
+		"a trigger for each statement that writes another child": `CREATE TABLE totals (quay int REFERENCES quays ON DELETE CASCADE); INSERT INTO totals VALUES (NULL);` +
+			function + `'BEGIN UPDATE totals SET quay = NULL WHERE quay IS NULL; RETURN NULL; END'; CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act()`,
+		"a trigger for each statement": `INSERT INTO fees VALUES (NULL);` + function + `'BEGIN UPDATE fees SET quay = NULL WHERE quay IS NULL; RETURN NULL; END';
+			CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act()`,
+		"no counts": `SELECT 1`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := emptyHarbor(t)
 			h.Do(quayTable, feeTable, setUp)
+			if name == "no counts" {
+				h.DSN += "&track_counts=off"
+			}
 			h.serve(claimQuay, quays)
-			h.ok(h.send(1, "1"), h.send(2, "2"), h.abort(2)) // the second is the control
-			h.want(h.abort(1), errFailed, "had no parent")
-			h.wantNumber(`SELECT count(DISTINCT quay) FROM fees`, 1)
-			h.Do(`DELETE FROM fees`)
-			h.ok(h.abort(1))
+			h.want(h.send(1, "1"), errFailed, "cascade")
+			h.wantNumber(`SELECT count(*) FROM quays`, 0)
 		})
 	}
+}
+
+func TestAHeldInsertKeepsAParentOfAnotherOwnerFromTheReplicaRole(t *testing.T) {
+	h := emptyHarbor(t)
+	role := "owner_" + h.Name()
+	h.Do(harborTables, `INSERT INTO vessels VALUES ('aurora', 10)`, `CREATE ROLE `+role+` LOGIN`, `GRANT ALL ON SCHEMA `+h.Name()+` TO `+role,
+		`GRANT SELECT, UPDATE, REFERENCES ON vessels TO `+role, `ALTER TABLE bookings OWNER TO `+role)
+	h.DSN += "&user=" + role
+	for _, remedy := range []string{`GRANT TRIGGER [^(]*`, `ALTER TABLE [^(]*`} {
+		statement := regexp.MustCompile(remedy).FindString(fmt.Sprint(reserve.Migrate(t.Context(), h.DSN, bookings)))
+		if statement == "" {
+			t.Fatalf("Migrate did not ask for %s", remedy)
+		}
+		h.Do(statement)
+	}
+	h.serve(func(hold *reserve.Hold, _ string) { hold.Insert(bookings, "ref1", "aurora", 1) }, bookings)
+	h.ok(h.send(1, ""))
+	if h.try(`SET LOCAL session_replication_role = replica; DELETE FROM vessels`) == nil {
+		t.Error("the parent was deleted")
+	}
+	h.ok(h.commit(1))
 }
 
 func TestAnAbortSparesAnOrphanThatTheServiceCannotSee(t *testing.T) {
@@ -101,17 +158,14 @@ func TestAnAbortIsAppliedIfItWouldCascadeToNoOrphan(t *testing.T) {
 		archive  = `CREATE TABLE old_fees () INHERITS (fees); INSERT INTO old_fees VALUES (1);`
 	)
 	for name, setUp := range map[string]string{
-		"its own child is older than its row's last version": function + `'BEGIN INSERT INTO fees VALUES (NEW.id);
-			BEGIN UPDATE quays SET n = n + 1 WHERE id = NEW.id; EXCEPTION WHEN check_violation THEN END; RETURN NULL; END'` + onClaim,
+		"it deletes its own child": function + `'BEGIN INSERT INTO calls VALUES (NEW.id); RETURN NULL; END'` + onClaim + `
+			CREATE TABLE calls (quay int REFERENCES quays); CREATE FUNCTION undo() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+			AS 'BEGIN DELETE FROM calls WHERE quay = OLD.id; RETURN OLD; END'; CREATE TRIGGER undo BEFORE DELETE ON quays FOR EACH ROW EXECUTE FUNCTION undo()`,
 		"a policy that fails":                policy,
 		"a policy that fails, and a trigger": policy + idle,
 		"an heir":                            archive,
 		"an heir, and a trigger":             archive + idle,
 		"a table that refers to itself":      `ALTER TABLE quays ADD next int REFERENCES quays ON DELETE CASCADE`,
-		"a trigger for each statement that writes another child": `CREATE TABLE totals (quay int REFERENCES quays ON DELETE CASCADE); INSERT INTO totals VALUES (NULL);` +
-			function + `'BEGIN UPDATE totals SET quay = NULL WHERE quay IS NULL; RETURN NULL; END'; CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act()`,
-		"a trigger for each statement": `INSERT INTO fees VALUES (NULL);` + function + `'BEGIN UPDATE fees SET quay = NULL WHERE quay IS NULL; RETURN NULL; END';
-			CREATE TRIGGER act AFTER DELETE ON fees EXECUTE FUNCTION act()`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

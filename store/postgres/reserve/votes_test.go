@@ -510,13 +510,14 @@ func TestAPartThatCouldNotAbortGetsNoVote(t *testing.T) {
 	addCall := trigger("AFTER INSERT ON berths FOR EACH ROW", `INSERT INTO calls VALUES (NEW.port, NEW.day); RETURN NULL`)
 	const growing = "BEFORE UPDATE ON vessels FOR EACH ROW WHEN (NEW.free > OLD.free)"
 	for name, c := range map[string]struct{ lacking, change, why string }{
-		"control: a trigger's row goes with the claim": {change: fmt.Sprintf(calls, "ON DELETE CASCADE") + addCall},
-		"a trigger's row refers to the claim":          {change: fmt.Sprintf(calls, "") + addCall, why: "foreign key"},
-		"the role may not delete":                      {lacking: "DELETE ON berths", why: "permission denied"},
-		"a trigger forbids deletes":                    {change: trigger("AFTER DELETE ON berths", `RAISE 'rows are for ever'`), why: "for ever"},
-		"a trigger forbids giving back":                {change: trigger(growing, `RAISE 'stock only falls'`), why: "only falls"},
-		"a trigger keeps the old value":                {change: trigger(growing, `RETURN OLD`), why: "giving back"},
-		"a trigger swallows what is given back":        {change: trigger(growing, `RETURN NULL`), why: "giving back"},
+		"control: no row refers to the claim":     {change: fmt.Sprintf(calls, "ON DELETE CASCADE") + `SELECT 1`},
+		"a trigger's row would go with the claim": {change: fmt.Sprintf(calls, "ON DELETE CASCADE") + addCall, why: "cascade"},
+		"a trigger's row refers to the claim":     {change: fmt.Sprintf(calls, "") + addCall, why: "foreign key"},
+		"the role may not delete":                 {lacking: "DELETE ON berths", why: "permission denied"},
+		"a trigger forbids deletes":               {change: trigger("AFTER DELETE ON berths", `RAISE 'rows are for ever'`), why: "for ever"},
+		"a trigger forbids giving back":           {change: trigger(growing, `RAISE 'stock only falls'`), why: "only falls"},
+		"a trigger keeps the old value":           {change: trigger(growing, `RETURN OLD`), why: "giving back"},
+		"a trigger swallows what is given back":   {change: trigger(growing, `RETURN NULL`), why: "giving back"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarbor(t)
