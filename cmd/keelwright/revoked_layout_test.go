@@ -13,7 +13,6 @@ import (
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/server"
 )
 
@@ -73,13 +72,8 @@ func TestAClientForgetsARevokedAcceptorsLayout(t *testing.T) {
 	for name, edited := range map[string]bool{"control, the layout is true": false, "it is false": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newShell(t)
-			patience := time.Minute
-			if edited {
-				knownbug.MayFail(t, "guard-3102")
-				patience = 8 * time.Second
-			}
 			s.leaveOnlyARevokedAcceptor(edited)
-			ctx, cancel := context.WithTimeout(s.ctx, patience)
+			ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 			defer cancel()
 			begun := make(chan error, 1)
 			go func() {

@@ -115,7 +115,10 @@ func TestARestartedClientDoesNotBelieveARevokedAcceptor(t *testing.T) {
 			s.terminate(acceptor)
 
 			s.start("serve -p old/acceptor-0/acceptor.toml", nil)
+			state := os.Getenv(config.StateDirVariable)
+			t.Setenv(config.StateDirVariable, "") // or this command would know of the revocation too
 			s.eventually("status -p old/admin.toml", "1 of 1 acceptors are serving")
+			t.Setenv(config.StateDirVariable, state)
 			ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
 			defer cancel()
 			if client, err := dial(ctx); err == nil {

@@ -58,7 +58,7 @@ func (n *Node) Replaced(id pki.Identity) bool {
 	return layout != nil && id.Role == pki.RoleAcceptor && layout.Replaced(acceptorIdentity(id))
 }
 
-// rejectReplaced sends a replaced machine the layout, which makes it stop. Nothing that it says is read.
+// rejectReplaced sends a replaced machine the layout, which makes it stop. Nothing that it says is read but a trust list.
 // Its key has been revoked, so the next sweep ends the session.
 func (n *Node) rejectReplaced(p transport.Peer, cert *x509.Certificate, id pki.Identity) {
 	if n.keyring != nil {
