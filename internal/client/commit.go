@@ -29,58 +29,37 @@ func (c *Client) Commit(ctx context.Context, ops ...api.Op) (api.ID, error) {
 		done, err := c.carryOut(ctx, plan{ops: own, slots: slots, noResults: true}, nil)
 		return done.ID, err
 	}
-	c.conn.Retries.Earn()
-	avoid, watch := NoGroup, c.newStopwatch("")
-	for try := uint8(0); ; try++ {
-		watch.beginTry(try)
-		began := time.Now()
-		t, took, err := c.commitOnce(ctx, own, try, avoid, &watch)
-		for c.outwaitPause(ctx, began, own, err) {
-			began = time.Now()
-			t, took, err = c.commitOnce(ctx, own, try, avoid, &watch)
-		}
-		if t == nil {
-			watch.endTry(api.ID{}, err)
-			return api.ID{}, err
-		}
-		if err != nil || try > 0 || watch.try.Stages[protocol.Queued] >= noticeableWait { // or else its coordinator has seen all of it
-			watch.lap(protocol.Deciding)
-			watch.endTry(t.ID(), err)
-		}
-		if group := t.submit.ID.Epoch.Series.Group(); err != nil && avoid == NoGroup && c.worthAnotherGroup(group, err) && try+1 < MaxTries {
-			avoid = group
-			continue
-		}
-		if err == nil || try+1 == MaxTries || !c.worthRetrying(err, try) {
-			return t.ID(), err
-		}
-		select {
-		case <-ctx.Done():
-			return t.ID(), err
-		case <-time.After(BackOff(took, try)):
-		}
+	p := plan{ops: own, plain: true, watch: c.newStopwatch("")}
+	done, err := c.tryUntilDone(ctx, &p)
+	// The coordinator has seen all of a commit that came at the first try, with no wait here.
+	if try := &p.watch.try; err == nil && (try.Retries > 0 || try.Stages[protocol.Queued] >= noticeableWait) {
+		p.watch.endTry(done.ID, nil)
 	}
+	return done.ID, err
 }
 
-// commitOnce makes one try. It returns the transaction, and how long that took, if it got as far as submitting one.
-func (c *Client) commitOnce(ctx context.Context, ops []protocol.Op, try uint8, avoid protocol.GroupID, watch *stopwatch) (*Transaction, time.Duration, error) {
-	if err := c.refuseIfPaused(ops); err != nil {
-		return nil, 0, err
+// commitOnce is the try of a plain plan. If it gets as far as submitting, it returns the id and how long that took.
+func (c *Client) commitOnce(
+	ctx context.Context, p *plan, retries uint8, avoid protocol.GroupID,
+) (api.ID, time.Duration, error) {
+	if err := c.refuseIfPaused(p.ops); err != nil {
+		return api.ID{}, 0, err
 	}
-	turn, ok := c.conn.Turns.Take(ctx, ops, try)
-	if watch.lap(protocol.Queued); !ok {
-		return nil, 0, noTurn()
+	turn, ok := c.conn.Turns.Take(ctx, p.ops, retries)
+	p.watch.lap(protocol.Queued)
+	if !ok {
+		return api.ID{}, 0, noTurn()
 	}
-	t, err := c.begin(ctx, protocol.Submit{Ops: ops, Retries: try}, false, avoid)
+	t, err := c.begin(ctx, protocol.Submit{Ops: p.ops, Retries: retries}, false, avoid)
 	if err != nil {
 		c.conn.Turns.End(turn, Ending{})
-		return nil, 0, err
+		return api.ID{}, 0, err
 	}
 	t.isTry = true
-	began := time.Now()
 	err = c.submitTraced(ctx, t)
 	c.conn.Turns.End(turn, endingOf(err))
-	return t, time.Since(began), err
+	p.watch.lap(protocol.Deciding)
+	return t.ID(), p.watch.try.Stages[protocol.Deciding], err
 }
 
 // noTurn is the error of a try for which the client has no room.
@@ -96,31 +75,4 @@ func endingOf(err error) Ending {
 		return Ending{Finished: turnedDown, Conflict: aborted.Cause == api.CauseConflict, Contended: aborted.Cause == api.CauseContended, Service: aborted.Service}
 	}
 	return Ending{Finished: err == nil}
-}
-
-// worthRetrying reports whether the same work is likely to commit if it is tried again now.
-func (c *Client) worthRetrying(err error, retries uint8) bool {
-	if refused, ok := errors.AsType[*api.RefusedError](err); ok {
-		return refused.Cause == api.CauseStale
-	}
-	if aborted, ok := errors.AsType[*api.AbortedError](err); ok {
-		switch aborted.Cause {
-		case api.CauseConflict:
-			return c.conn.MayRetry(retries)
-		case api.CauseAbandoned, api.CauseStale, api.CauseUnreachable, api.CauseNoQuorum: // it took a majority to abort it
-			return true
-		case api.CauseBusy: // it failed over to a full coordinator, and the next try can wait for room
-			return aborted.Service == ""
-		}
-	}
-	return false
-}
-
-// worthAnotherGroup reports whether a refusal may be true of its group alone, and there is another.
-func (c *Client) worthAnotherGroup(group protocol.GroupID, err error) bool {
-	refused, ok := errors.AsType[*api.RefusedError](err)
-	if !ok || refused.Cause == api.CauseBusy && refused.Service != "" {
-		return false
-	}
-	return c.conn.HasOtherGroup(group)
 }

@@ -4,7 +4,7 @@ import "time"
 
 // The tuning constants of a client. A change to any can cost time or refuse work, and cannot change an outcome.
 
-// Trying work again (retry_budget.go, run.go).
+// Trying work again (retry.go, retry_budget.go).
 const (
 	// MaxTries bounds the tries of one piece of work, so that a caller hears of a lasting conflict soon.
 	MaxTries = 8

@@ -1,7 +1,9 @@
 // Package client is the engine behind the root package's Client. A [Client] makes the tries of some work:
 //
 //	client.go         beginning, submitting and looking up one transaction
-//	run.go            the tries of Commit, Exec and Run
+//	retry.go          when work is tried again
+//	commit.go         one try of Commit
+//	run.go            one try of Exec or Run
 //	key.go            idempotency keys
 //	result.go         what is fetched or awaited after a commit
 //	shard.go          which shard each operation goes to
