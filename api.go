@@ -171,7 +171,9 @@ func MayDoNothing(ctx context.Context) { scope.MayDoNothing(ctx) }
 // [Op.By] does the same for an operation. A service without shards has every key, so callers can give theirs
 // before it is split. An empty key is none. Outside a transaction, a call with a key is refused.
 // docs/guides/shards.md has the rest.
-func By(ctx context.Context, key string) context.Context { return shard.With(ctx, client.SlotOf(key)) }
+func By(ctx context.Context, key string) context.Context {
+	return scope.WithSlot(ctx, client.SlotOf(key))
+}
 
 // Slot returns a key's slot, from 1 to 1,024: one more than the first ten bits of its SHA-256 hash.
 // Shards own whole slots, so keys with the same slot are always in one store.

@@ -55,7 +55,7 @@ func (s *Service) Join(ctx context.Context, service string, info WorkInfo, nonce
 // Admit is for middleware. It is [Service.Join] for a call that carries a ticket, which it checks. A call that it
 // turns away has no effect on the transaction. A ticket that has been admitted before gets [ErrReplayed].
 func (s *Service) Admit(ctx context.Context, text, request string) (context.Context, *Call, error) {
-	ctx, call, err := s.engine().Admit(ctx, text, request)
+	ctx, call, err := s.engine().Admit(ctx, text, request, nil)
 	return ctx, (*Call)(call), err
 }
 
@@ -83,7 +83,7 @@ func CallFrom(ctx context.Context) *Call { return (*Call)(service.CallFrom(ctx))
 // context that has the values and the deadline of ctx, and is in the call. Once f has returned or panicked,
 // nothing more can be added to the call, which must still be ended.
 func (c *Call) Run(ctx context.Context, f func(context.Context) error) error {
-	return c.engine().Run(ctx, f)
+	return c.engine().Run(ctx, nil, f)
 }
 
 // Work returns what the store's Begin did.

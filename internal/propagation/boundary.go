@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/scope"
+	"github.com/keelwright/keelwright/internal/service"
 )
 
 // A Boundary follows one request that carries a ticket. Only the one function that is given to [Boundary.Join]
@@ -31,19 +32,16 @@ const (
 	answered
 )
 
-type boundaryKey struct{}
-
 // Expect returns the context for all of the request's code that is outside the boundary. A statement or a call with
 // that context gets the refusal, and fails the request even if its error is ignored.
 func Expect(ctx context.Context, refusal error) (context.Context, *Boundary) {
 	b := new(Boundary)
-	ctx = context.WithValue(keelwright.Outside(ctx), boundaryKey{}, b)
-	return scope.MarkUnjoined(ctx, func() error { return b.fail(refusal) }), b
+	return scope.MarkBoundary(ctx, b, func() error { return b.fail(refusal) }), b
 }
 
 // BoundaryOf returns the boundary of a context's request, or nil if that carries no ticket.
 func BoundaryOf(ctx context.Context) *Boundary {
-	b, _ := ctx.Value(boundaryKey{}).(*Boundary)
+	b, _ := scope.BoundaryOf(ctx).(*Boundary)
 	return b
 }
 
@@ -64,7 +62,8 @@ var (
 )
 
 // Join runs the handler in the transaction, and returns its error. It never stops a panic.
-func (b *Boundary) Join(ctx context.Context, handler func(context.Context) error) error {
+// The check, which may be nil, is that of [scope.Scope.SetUseCheck].
+func (b *Boundary) Join(ctx context.Context, check func() error, handler func(context.Context) error) error {
 	b.mu.Lock()
 	call, first := b.call, b.state == waiting && b.call != nil
 	if first {
@@ -80,7 +79,7 @@ func (b *Boundary) Join(ctx context.Context, handler func(context.Context) error
 		defer b.mu.Unlock()
 		b.state, b.failure = max(b.state, returned), cmp.Or(b.failure, failure)
 	}()
-	failure = call.Run(ctx, handler)
+	failure = (*service.Call)(call).Run(ctx, check, handler)
 	return failure
 }
 

@@ -30,7 +30,7 @@ type Route struct {
 
 // NewRoute begins the search. The context has the key of [keelwright.By], if any.
 func NewRoute(ctx context.Context, caller *keelwright.Scope, service string) *Route {
-	r := &Route{caller: caller, service: service, slot: shard.From(ctx)}
+	r := &Route{caller: caller, service: service, slot: scope.SlotOf(ctx)}
 	if r.slot.Valid() {
 		r.routes = (*scope.Scope)(caller).Routes()
 		r.owners, r.shard = r.routes.Map(service), r.routes.Locate(ctx, service, r.slot)
@@ -90,7 +90,7 @@ var errKeyOutside = fmt.Errorf("%w: nothing was sent, since only a call in a tra
 // CheckOrdinary returns an error unless a call with this context may be sent as it is. One with a key would reach
 // the first shard, which would find none of its rows and answer as if there were none.
 func CheckOrdinary(ctx context.Context) error {
-	if err := scope.CheckOutside(ctx); err != nil || !shard.From(ctx).Valid() {
+	if err := scope.CheckOutside(ctx); err != nil || !scope.SlotOf(ctx).Valid() {
 		return err
 	}
 	return errKeyOutside

@@ -9,7 +9,7 @@ import (
 
 // Outside is described at the root package's.
 func Outside(ctx context.Context) context.Context {
-	return MarkOutside((*Scope)(nil).Attach(ctx))
+	return derive(ctx, func(st *state) { st.scope, st.place = nil, place{runs: st.place.runs, given: new(outsideRuns)} })
 }
 
 // MayDoNothing is described at the root package's.

@@ -59,23 +59,21 @@ func (o *outsideRuns) check() error {
 	return errRunsOwnContext
 }
 
-type placeKey struct{}
+func placeOf(ctx context.Context) place { return stateOf(ctx).place }
 
-func placeOf(ctx context.Context) (p place, ok bool) {
-	p, ok = ctx.Value(placeKey{}).(place)
-	return p, ok
+func withPlace(ctx context.Context, p place) context.Context {
+	return derive(ctx, func(st *state) { st.place = p })
 }
 
 // HasPlace reports whether a context says what it is for.
 func HasPlace(ctx context.Context) bool {
-	_, ok := placeOf(ctx)
-	return ok
+	p := placeOf(ctx)
+	return p.refuse != nil || p.runs != nil || p.given != nil
 }
 
-// MarkOutside marks a context whose work is meant to commit by itself.
-func MarkOutside(ctx context.Context) context.Context {
-	p, _ := placeOf(ctx)
-	return context.WithValue(ctx, placeKey{}, place{runs: p.runs, given: new(outsideRuns)})
+// MarkBoundary marks the context of a request that carries a ticket. It cannot join, and each use calls refuse.
+func MarkBoundary(ctx context.Context, boundary any, refuse func() error) context.Context {
+	return derive(ctx, func(st *state) { st.scope, st.place, st.boundary = nil, place{refuse: refuse}, boundary })
 }
 
 // servesRequests is the process's, since any of its code may have a request's context at hand.
@@ -86,20 +84,15 @@ func ExpectRequests() { servesRequests.Store(true) }
 
 // MarkRequest marks the context of a request that carries no transaction, unless it belongs to one already.
 func MarkRequest(ctx context.Context) context.Context {
-	if p, _ := placeOf(ctx); p.refuse != nil {
+	if p := placeOf(ctx); p.refuse != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, placeKey{}, place{runs: new(runs)})
-}
-
-// MarkUnjoined marks a context that belongs to a transaction and cannot join it. Each use calls refuse.
-func MarkUnjoined(ctx context.Context, refuse func() error) context.Context {
-	return context.WithValue(ctx, placeKey{}, place{refuse: refuse})
+	return withPlace(ctx, place{runs: new(runs)})
 }
 
 // MarkPrepare marks the context of a store's own handler.
 func MarkPrepare(ctx context.Context) context.Context {
-	return context.WithValue(ctx, placeKey{}, place{refuse: func() error { return errInPrepare }, mayRead: true})
+	return withPlace(ctx, place{refuse: func() error { return errInPrepare }, mayRead: true})
 }
 
 // CheckRun returns an error if Run may have been called by a request that [EnterRun] would not find.
@@ -108,20 +101,6 @@ func CheckRun(ctx context.Context) error {
 		return errRunHasNoPlace
 	}
 	return nil
-}
-
-type useCheckKey struct{}
-
-// WithUseCheck gives a check to the joined handler that is about to run. It is called by each statement and further call,
-// on the goroutine that makes it, and its error fails the try.
-func WithUseCheck(ctx context.Context, check func() error) context.Context {
-	return context.WithValue(ctx, useCheckKey{}, check)
-}
-
-// TakeUseCheck returns that check, or nil, and a context without it.
-func TakeUseCheck(ctx context.Context) (context.Context, func() error) {
-	check, _ := ctx.Value(useCheckKey{}).(func() error)
-	return WithUseCheck(ctx, nil), check
 }
 
 type testClientKey struct{}
@@ -139,7 +118,7 @@ func IsTestClient(ctx context.Context) bool { return ctx.Value(testClientKey{}) 
 // that called Run is refused, since the function could use that by mistake for its own. A refusal also calls fail,
 // or a function that ignored it would commit without that work.
 func EnterRun(ctx context.Context, fail func(error)) (leave func()) {
-	p, _ := placeOf(ctx)
+	p := placeOf(ctx)
 	leaveRequest := p.runs.enter(fail)
 	if p.given == nil {
 		return leaveRequest
@@ -169,7 +148,7 @@ func (r *runs) enter(fail func(error)) (leave func()) {
 
 // BesideRun returns an error if a context is that of a request in the middle of Run, and fails each of its tries.
 func BesideRun(ctx context.Context) (err error) {
-	p, _ := placeOf(ctx)
+	p := placeOf(ctx)
 	if p.given != nil {
 		return p.given.check()
 	} else if p.runs == nil {
@@ -186,7 +165,7 @@ func BesideRun(ctx context.Context) (err error) {
 
 // Unjoined returns an error if a context belongs to a transaction, or may have been taken for one's, and cannot join it.
 func Unjoined(ctx context.Context) error {
-	if p, _ := placeOf(ctx); p.refuse != nil {
+	if p := placeOf(ctx); p.refuse != nil {
 		return p.refuse()
 	}
 	return BesideRun(ctx)
@@ -194,7 +173,7 @@ func Unjoined(ctx context.Context) error {
 
 // OnlyReads reports whether a context that [CheckOutside] refuses may still read.
 func OnlyReads(ctx context.Context) bool {
-	p, _ := placeOf(ctx)
+	p := placeOf(ctx)
 	return p.mayRead
 }
 
@@ -222,17 +201,3 @@ var (
 	errBesideRun = fmt.Errorf("%w: nothing was done, since this is the context of a request that is in the middle of Run: "+
 		"pass the context that Run gives its function, or keelwright.Outside(ctx) for work that should commit by itself", api.ErrInvalid)
 )
-
-// clientKey is the context key of the client's name, in a prepare.
-type clientKey struct{}
-
-// WithClientName names the client for which code is running that is outside its transaction's scope.
-func WithClientName(ctx context.Context, name string) context.Context {
-	return context.WithValue(ctx, clientKey{}, name)
-}
-
-// namedClient returns the name that WithClientName has given, if any.
-func NamedClient(ctx context.Context) string {
-	name, _ := ctx.Value(clientKey{}).(string)
-	return name
-}

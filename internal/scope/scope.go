@@ -29,7 +29,7 @@ type Scope struct {
 	chain   ticket.Chain        // the ticket that the call came with, if any
 	used    atomic.Bool         // by a statement or a further call
 
-	checkUse func() error // see WithUseCheck
+	checkUse func() error // see SetUseCheck
 
 	mu      sync.Mutex
 	tally   steps.Tally
@@ -112,25 +112,9 @@ func (s *Scope) Use() {
 // Used reports whether there has been a statement, a further call, or [MayDoNothing].
 func (s *Scope) Used() bool { return s.used.Load() }
 
-// Enter returns the context for the one function of a handler's that is in the transaction.
-func (s *Scope) Enter(ctx context.Context) context.Context {
-	ctx, s.checkUse = TakeUseCheck(ctx)
-	return s.Attach(ctx)
-}
-
-// ContextKey is for a context that makes its scope on demand.
-type ContextKey struct{}
-
-// From is for middleware. It returns the context's scope, or nil if it is not in a transaction.
-func From(ctx context.Context) *Scope {
-	s, _ := ctx.Value(ContextKey{}).(*Scope)
-	return s
-}
-
-// Attach returns a context that is in the scope.
-func (s *Scope) Attach(ctx context.Context) context.Context {
-	return context.WithValue(ctx, ContextKey{}, s)
-}
+// SetUseCheck comes before a joined handler runs. The check is called by each of its statements and further calls, on
+// the goroutine that makes it, and its error fails the try.
+func (s *Scope) SetUseCheck(check func() error) { s.checkUse = check }
 
 // Info describes the work, for [Service.Join].
 func (s *Scope) Info() api.WorkInfo {

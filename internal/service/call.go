@@ -49,9 +49,9 @@ func (s *Service) Join(ctx context.Context, service string, info api.WorkInfo, n
 	info.Joined = true
 	call.init(h, entered, service, info)
 	call.scope.Inherit(ctx)
-	slot := shard.From(ctx)
+	slot := scope.SlotOf(ctx)
 	if slot != shard.None {
-		ctx = shard.With(ctx, shard.None) // the handler's own calls have keys of their own
+		ctx = scope.WithSlot(ctx, shard.None) // the handler's own calls have keys of their own
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	unhook := context.AfterFunc(entered.Work.Context(), cancel)
@@ -97,7 +97,7 @@ func CallFrom(ctx context.Context) *Call {
 }
 
 // Run is described at the root package's.
-func (c *Call) Run(ctx context.Context, f func(context.Context) error) error {
+func (c *Call) Run(ctx context.Context, checkUse func() error, f func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(c.ctx, cancel)
 	defer func() {
@@ -105,7 +105,8 @@ func (c *Call) Run(ctx context.Context, f func(context.Context) error) error {
 		c.stop()
 		cancel()
 	}()
-	return f(c.scope.Enter(ctx))
+	c.scope.SetUseCheck(checkUse)
+	return f(c.scope.Attach(ctx))
 }
 
 // A FinishChecker is work that can tell what a handler has left undone.
@@ -177,7 +178,10 @@ func exitCall(h *Host, entered *OpenCall, service string, tally steps.Tally, rep
 }
 
 // Admit is described at the root package's.
-func (s *Service) Admit(ctx context.Context, text, request string) (context.Context, *Call, error) {
+// The body is nil if the caller cannot see it.
+func (s *Service) Admit(
+	ctx context.Context, text, request string, body *ticket.Body,
+) (context.Context, *Call, error) {
 	t, err := s.tickets.Check(s.host.Keyring, text, request)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", api.ErrBadTicket, err)
@@ -189,13 +193,13 @@ func (s *Service) Admit(ctx context.Context, text, request string) (context.Cont
 		return nil, nil, api.ErrReplayed
 	}
 	if t.Slot != shard.None {
-		ctx = shard.With(ctx, t.Slot)
+		ctx = scope.WithSlot(ctx, t.Slot)
 	}
 	ctx, call, err := s.Join(ctx, t.Service, api.WorkInfo{Name: t.Work, Client: t.Client, Priority: t.Priority, First: t.First}, t.Nonce)
 	if err != nil { // a call that was turned away may come again with the same ticket
 		return nil, nil, err
 	}
-	if err := s.useUp(ctx, t); err != nil { // last, so that only a call for which there is room has its body in memory
+	if err := s.useUp(ctx, t, body); err != nil { // last, so that only a call for which there is room has its body in memory
 		call.stop()
 		s.host.Withdraw(call.entered)
 		return nil, nil, err
@@ -205,8 +209,8 @@ func (s *Service) Admit(ctx context.Context, text, request string) (context.Cont
 }
 
 // useUp makes a ticket good for no other call, if it is for this call's body.
-func (s *Service) useUp(ctx context.Context, t ticket.Call) error {
-	if err := t.CheckBody(ctx); err != nil {
+func (s *Service) useUp(ctx context.Context, t ticket.Call, body *ticket.Body) error {
+	if err := t.CheckBody(body); err != nil {
 		return fmt.Errorf("%w: %w", api.ErrBadTicket, err)
 	}
 	if s.ledger != nil {

@@ -18,17 +18,18 @@ type stepJob struct {
 	Step
 	host *Host
 
-	mu    sync.Mutex
-	call  *Call
-	work  api.Work
-	ended bool
+	mu     sync.Mutex
+	call   *Call
+	joined context.Context // in the scope of that
+	work   api.Work
+	ended  bool
 }
 
 func newStepJob(h *Host, step Step) HostedJob { return &stepJob{Step: step, host: h} }
 
 // Value implements [context.Context].
 func (x *stepJob) Value(key any) any {
-	if key != (scope.ContextKey{}) {
+	if !scope.IsKey(key) {
 		return x.Context.Value(key)
 	}
 	x.mu.Lock()
@@ -36,12 +37,12 @@ func (x *stepJob) Value(key any) any {
 	if x.call == nil {
 		x.call = new(Call)
 		x.call.init(x.host, x.Entered, x.Service, x.Info)
-		x.call.work = x.work
+		x.call.work, x.joined = x.work, x.call.scope.Attach(x.Context)
 		if x.ended { // the handler has kept its context
 			x.call.scope.Close(context.Background())
 		}
 	}
-	return &x.call.scope
+	return x.joined.Value(key)
 }
 
 func (x *stepJob) setWork(work api.Work) {

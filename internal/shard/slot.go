@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -88,17 +87,4 @@ func SplitAddress(address string) (service string, slot Slot) {
 		}
 	}
 	return address, None
-}
-
-type slotKey struct{}
-
-// With returns a context whose calls are for a slot.
-func With(ctx context.Context, slot Slot) context.Context {
-	return context.WithValue(ctx, slotKey{}, slot)
-}
-
-// From returns the slot of a context's calls, or [None].
-func From(ctx context.Context) Slot {
-	slot, _ := ctx.Value(slotKey{}).(Slot)
-	return slot
 }

@@ -2,7 +2,6 @@ package ticket
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -85,16 +84,9 @@ type Body struct {
 // ErrBodyUnread says that a ticket is good so far, but its [Body] has a seal and nothing to compare that with.
 var ErrBodyUnread = errors.New("its body has not been read")
 
-type bodyKey struct{}
-
-// WithBody returns the context in which to admit a request.
-func WithBody(ctx context.Context, b *Body) context.Context {
-	return context.WithValue(ctx, bodyKey{}, b)
-}
-
-// CheckBody reads the context's body, if it has one and the ticket is sealed. It reads no more than the sender has signed for.
-func (c Call) CheckBody(ctx context.Context) error {
-	b, _ := ctx.Value(bodyKey{}).(*Body)
+// CheckBody reads the request's body, if that is given and the ticket is sealed.
+// It reads no more than the sender has signed for.
+func (c Call) CheckBody(b *Body) error {
 	sealed := bytes.HasPrefix(c.secret[:], []byte(sealedMark))
 	switch {
 	case b == nil:

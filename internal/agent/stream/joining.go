@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/propagation"
+	"github.com/keelwright/keelwright/internal/service"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/ticket"
 )
@@ -32,7 +33,7 @@ func (c *connection) join(r *Request) *Error {
 		limit, cancel := context.WithTimeout(c.ctx, joinLimit)
 		defer cancel()
 		body := &ticket.Body{Seal: ticket.Seal(r.Seal), Received: ticket.Seal(r.Received)}
-		ctx, call, err := c.Service.Admit(ticket.WithBody(c.asCaller(limit), body), r.Ticket, r.Request)
+		ctx, call, err := (*service.Service)(c.Service).Admit(c.asCaller(limit), r.Ticket, r.Request, body)
 		if errors.Is(err, ticket.ErrBodyUnread) {
 			c.reply(r, &Message{Read: true})
 			return

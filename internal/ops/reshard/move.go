@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/printable"
+	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/shard/routes"
 )
@@ -154,7 +155,7 @@ func (m *Mover) order(ctx context.Context, n int, op shard.Op, head shard.Head, 
 	if step == nil {
 		step = keelwright.Step
 	}
-	return step(shard.With(ctx, shard.Control), m.name(n), shard.Order{Head: head, Data: data}.Encode())
+	return step(scope.WithSlot(ctx, shard.Control), m.name(n), shard.Order{Head: head, Data: data}.Encode())
 }
 
 func (m *Mover) transact(ctx context.Context, f func(context.Context) error) error {
