@@ -21,3 +21,15 @@ func TestSixAcceptorsLoseAZoneAndFreezeNoLock(t *testing.T) {
 		})
 	}
 }
+
+// This is scenarios/zone-loses-writes.toml in short. Those who remember stay paused until the services have stood in.
+func TestSixAcceptorsOutlastAZoneThatLosesItsLastWrites(t *testing.T) {
+	t.Parallel()
+	s := small(t, "7s", `{at = "1s", for = "2s", do = "cut", target = ["acceptor:1", "acceptor:4"]},
+		{at = "3s", for = "100ms", do = "rollback", age = "1s", target = ["acceptor:0", "acceptor:3"]},
+		{at = "3s", for = "3.5s", do = "pause", target = ["acceptor:2", "acceptor:5"]}`,
+		"cluster.acceptors=6", "cluster.zones=3", "cluster.disk=own")
+	if r, _ := mustHold(t, s); r.FrozenLocks > 0 {
+		t.Errorf("%d locks were frozen", r.FrozenLocks)
+	}
+}

@@ -34,6 +34,7 @@ var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestASeriesIsGivenUpOnly.*|TestAKeyGetsNoVote.*|TestAReplicaThatCannotShow.*|TestALostPartThatIsVetoed.*|TestAProcessFromBeforeAWord.*|TestOneNameHasOneStore|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestALost(Commit|Vote)IsFound.*|TestNoKeyIsFree.*|TestNoWorkBegins.*|TestABackup(OfAService|IsRefused).*|TestAStoreAnswersOnly.*|TestAProcessThatRunsOutlasts.*|TestNoVoteRests.*|TestAVoteIsNotRepeated.*|TestAWordCovers.*|TestAServiceThatReachesOnly.*|TestACommitThatOnlyAClosing.*|TestACloserPassesOn.*|TestOlderCommitsThat.*|TestOneWordSuits.*|TestACopyThatStarts.*|TestARe(start|tirement)AfterAReplacement.*|TestTheVoteOfAProcess.*|TestNoFloorPasses.*|TestALateNeighbours.*|TestATagShows.*|TestAStoreBelongs.*|TestAProcessFindsThat.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has|Asks).*|TestOwnBallot.*|TestDirectVotes.*")},
 	{"shortcuts", []string{protocol}, false, goTest(protocol, "TestAShortcutPasses.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
+	{"lost zones", []string{protocol}, false, goTest(protocol, "Test.*LostZone.*|TestThreeOldDisksOfSix.*|TestASeatGoes.*")},
 	{"changes of size", []string{protocol}, false, goTest(protocol, "Test.*OfAnotherSize.*")},
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*|TestAWordCovers.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},

@@ -27,6 +27,31 @@ var evenBugs = []bug{
 	{"even-floors-wait-for-everybody", "An even group's floors rise only once every member has the list.", []edit{
 		{protocol, "reached[pr.cfg.Size-quorum.WideSize(pr.cfg.Size)]", "reached[0*quorum.WideSize(pr.cfg.Size)]"},
 	}},
+	{"restarted-majority-is-wide", "Two restarted members and two others decide alone in a group of six.", []edit{
+		{protocol, "(!a.Unvouched() || a.larger())", "true"},
+	}},
+	{"restarted-majority-commits-in-zero", "Or they do so in ballot 0.", []edit{
+		{protocol, "!a.UnknownSeries && !a.Unvouched() ||", "!a.UnknownSeries ||"},
+	}},
+	{"three-restarts-presume-nothing", "Five members that cannot vouch abort without asking the services.", []edit{
+		{protocol, "(answers.Unvouched() || ld.peers.majorityRestarted(", "(ld.peers.majorityRestarted("},
+		{protocol, "unvouched || cl.peers.presumesAborts", "cl.peers.presumesAborts"},
+	}},
+	{"stand-ins-come-at-once", "An even group turns to the services without waiting for those who remember.", []edit{
+		{protocol, "s.standInAt = ps.now + vouchWait", "s.standInAt = ps.now"},
+	}},
+	{"stand-ins-use-a-low-ballot", "Their ballot is below one that the restarted members have forgotten.", []edit{
+		{protocol, "protocol.Ballot{Round: 1 << 24}", "protocol.Ballot{Round: 1 << 4}"},
+	}},
+	{"nobody-stands-in", "An even group's majority with two restarted members decides nothing.", []edit{
+		{protocol, "a.Majority() && a.Restarted > 1 {", "a.Majority() && false {"},
+	}},
+	{"closed-series-rank-disks", "A disk that only closed series name can be taken for a member's latest.", []edit{
+		{protocol, "			first = -1\n", ""},
+	}},
+	{"old-disk-names-a-seat", "What an old disk recalls of an absent member outranks what the others do.", []edit{
+		{protocol, "if !peer.Old {", "if true {"},
+	}},
 	{"successor-has-our-size", "A retiring group counts its successor's members as if they were as many as its own.", []edit{
 		{protocol, "complete >= ho.sizeOf(ho.successor)", "complete >= ho.cfg.Size"},
 	}},

@@ -46,7 +46,7 @@ var recoveryBugs = []bug{
 		{protocol, "case !from.has(m.Service): // a service votes only as itself", "case ga.peers.services[m.Service] == nil:"},
 	}},
 	{"four-of-five-go-wide", "F+2 acceptors make a quorum without any participant, so five survive only one bad disk.", []edit{
-		{protocol, "a.acceptors() >= WideSize(a.Size) }", "a.acceptors() >= min(a.Size/2+2, WideSize(a.Size)) }"},
+		{protocol, "a.acceptors() >= WideSize(a.Size) &&", "a.acceptors() >= min(a.Size/2+2, WideSize(a.Size)) &&"},
 	}},
 	{"wide-quorum-asks-nobody", "After a majority has restarted, a transaction with no record is aborted at once.", []edit{
 		{protocol, "inDoubt && ld.inquirer.awaitsReports(c)", "false"},
@@ -86,7 +86,7 @@ var recoveryBugs = []bug{
 		{protocol, "return fd.Case(id).Told", "return true"},
 	}},
 	{"roster-makes-an-abort-final", "An abort for want of a record is not presumed if the services are known, though they may not have been asked.", []edit{
-		{protocol, "presumed := unknown && ", "presumed := unknown && len(c.Services()) == 0 && "},
+		{protocol, "presumed := doubtful && ", "presumed := doubtful && len(c.Services()) == 0 && "},
 	}},
 	{"stranger-skips-the-witnesses", "Any service that is beyond its share has a presumed abort told without a question.", []edit{
 		{protocol, "default:\n\t\tdb.admission.reject(to.account, &db.rationed.Lookups)", "default:\ndb.findings.saveTold(id, to.account)"},
@@ -143,7 +143,7 @@ var recoveryBugs = []bug{
 		{protocol, "mt.opened.Spend(mt.now, seriesRate, 1)", "_ = left"},
 	}},
 	{"commonest-disk-is-named", "An even group's series names a disk that a member has lost.", []edit{
-		{protocol, "mt.ofLatestDisks(i, append(heard, named))", "append(heard, named)"},
+		{protocol, "mt.onLatestDisk(i, trusted), mt.on", "membership.OfCommonestDisk(trusted), mt.on"},
 	}},
 	{"one-replica-is-the-witness", "A presumed abort waits for a replica that cannot answer, though another could.", []edit{
 		{protocol, "for i := 0; repeats > 0 && ", "for i := 0; false && "},
@@ -378,7 +378,7 @@ var recoveryBugs = []bug{
 
 	// Closing.
 	{"closing-by-majority", "A bare majority closes an epoch.", []edit{
-		{protocol, "case !cl.peers.answers(c.tally, e.series).Wide():", "case !cl.peers.answers(c.tally, e.series).Majority():"},
+		{protocol, "case !answers.Wide():", "case !answers.Majority():"},
 	}},
 	{"closing-ignores-promises", "A list is accepted below a transaction's own promise.", []edit{
 		{protocol, "return protocol.Higher(in.closingPromised, in.highest)", "return in.closingPromised"},

@@ -18,6 +18,7 @@ func (w *world) noteShown(to *process, m protocol.Message) {
 	if t == nil {
 		return
 	}
+	w.noteStillHeld(t, r)
 	var member uint16
 	for _, a := range w.acceptors {
 		if a.process == to && a.group.id == t.ID.Epoch.Series.Group() {

@@ -175,7 +175,7 @@ func (w *world) mayHaveTwoOutcomes(t *transaction) bool {
 
 func (w *world) noteSecondOutcome(t *transaction, outcome protocol.Outcome) {
 	bug := splitByALie
-	if w.losesWrites {
+	if w.losesWrites || w.losesAZone {
 		bug = changedAfterLostWrites
 	}
 	if t.firstOfTwo = cmp.Or(t.firstOfTwo, t.saved, outcome); t.firstOfTwo != outcome {

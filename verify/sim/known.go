@@ -15,11 +15,11 @@ type knownBug struct {
 func inOddGroups(_ *world, g *group) bool     { return !g.even() }
 func inEvenGroups(_ *world, g *group) bool    { return g.even() }
 func inAnyGroup(*world, *group) bool          { return true }
-func afterLostWrites(w *world, _ *group) bool { return w.losesWrites }
+func afterLostWrites(w *world, _ *group) bool { return w.losesWrites || w.losesAZone }
 
 var (
-	waitsForADispute       = &knownBug{"core-14", "P4", inOddGroups}
-	waitsBehindALostDisk   = &knownBug{"record-8", "P4", inOddGroups}
+	waitsForADispute       = &knownBug{"core-14", "P4", inAnyGroup}
+	waitsBehindALostDisk   = &knownBug{"record-8", "P4", inAnyGroup}
 	waitsBesideAnOldDisk   = &knownBug{"open-24", "P4", inEvenGroups}
 	waitsForAnEarlierLoss  = &knownBug{"open-24", "P4", inEvenGroups}
 	waitsWithAMemberAway   = &knownBug{"check-10", "P4", inOddGroups}

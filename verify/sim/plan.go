@@ -63,6 +63,7 @@ type plan struct {
 	emptyVolumes bool // see empty_volumes.go
 	resumes      bool // see [FirstResumeSeed]
 	losesWrites  bool // see lost_writes.go
+	losesAZone   bool // see lost_zone.go
 	drains       bool // all state must drain at the end
 }
 

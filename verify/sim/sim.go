@@ -18,7 +18,8 @@
 // as a cluster from the Helm chart does, and in those from [FirstLostWritesSeed] on every disk loses its last
 // writes (lost_writes.go). Before those, from [FirstResumeSeed] on, acceptors are resumed from snapshots (resumes.go).
 // From [FirstEvenSeed] on all of that comes again, in even groups (even.go), and from [FirstResizedSeed] on
-// in a cluster that moves to groups of other sizes (resize.go).
+// in a cluster that moves to groups of other sizes (resize.go). From [FirstLostZoneSeed] on, two disks of an even
+// group lose their last writes (lost_zone.go).
 package sim
 
 import (

@@ -41,6 +41,7 @@ type world struct {
 	operator
 	hostility
 	lostWrites
+	lostZone
 	heldShares map[reflect.Type]float64 // of each kind of message; see contention.go
 	round      int
 	faults     []*fault
@@ -72,7 +73,11 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 // newWorld draws a plan and builds it. A test may adjust the plan first.
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, marked: knownBugs, oracle: newOracle()}
-	if w.plan = drawPlan(w.dice); seed >= FirstResizedSeed {
+	w.plan = drawPlan(w.dice)
+	if seed >= FirstLostZoneSeed {
+		seed = (seed - FirstLostZoneSeed) % FirstStepsSeed
+		w.withLostZone(w.dice)
+	} else if seed >= FirstResizedSeed {
 		seed -= FirstResizedSeed
 		w.withOtherSizes(w.dice)
 	} else if seed >= FirstEvenSeed {
@@ -113,7 +118,7 @@ func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 		w.addClient()
 	}
 	w.saved = map[*acceptor]protocol.Layout{}
-	if seed%replacesEvery == 0 && !w.manyWipes && !w.restores && !w.losesWrites {
+	if seed%replacesEvery == 0 && !w.manyWipes && !w.restores && !w.losesWrites && !w.losesAZone {
 		w.planReplacement()
 	}
 	w.wire()

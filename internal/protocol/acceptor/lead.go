@@ -88,7 +88,7 @@ func (ld *leader) advance(c *coordination) {
 	answers.UnknownSeries = answers.UnknownSeries || c.unknownSeries
 	// See unrecorded.go.
 	unknown := c.FoundNothing() && answers.Wide()
-	mayBeLost := unknown && ld.peers.majorityRestarted(c.epoch.series)
+	mayBeLost := unknown && (answers.Unvouched() || ld.peers.majorityRestarted(c.epoch.series))
 	if mayBeLost && c.first == "" {
 		c.first = ld.peers.tagged[c.id.FirstService()] // whoever is asking: it would abort otherwise
 	}
@@ -101,7 +101,8 @@ func (ld *leader) advance(c *coordination) {
 		ld.stats.countQuorum(answers)
 	}
 	if c.Phase() == paxos.Promising {
-		presumed := unknown && ld.peers.presumesAborts(c.epoch.series) && value == protocol.Aborted && !c.Vetoed()
+		doubtful := mayBeLost || unknown && ld.peers.presumesAborts(c.epoch.series)
+		presumed := doubtful && value == protocol.Aborted && !c.Vetoed()
 		ld.proposeValue(c, value, presumed)
 		c.unrecorded = inDoubt && !presumed && c.AppliedBy() != ""
 		return

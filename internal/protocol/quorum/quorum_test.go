@@ -55,3 +55,22 @@ func TestAnUnknownSeriesHasNoQuorumInAnEvenGroup(t *testing.T) {
 		t.Errorf("%+v is a quorum, though nobody knows whose disks those are", a)
 	}
 }
+
+// Here r is a member that has restarted, on a disk that seems intact.
+func TestAnEvenGroupWithTwoRestartsNeedsAnotherMemberOrEveryParticipant(t *testing.T) {
+	for needed, groups := range map[quorum.Participants][]string{
+		quorum.None:    {"iir-", "iirr", "rrrr", "irrl", "iiir--", "iiirr-", "iirrr-", "rrrrr-", "iirrl-"},
+		quorum.All:     {"irr-", "rrr-", "iirr--", "rrrr--"},
+		quorum.All + 1: {"rr--", "irl-", "iir---", "iirl--", "rrrlll"},
+	} {
+		for _, members := range groups {
+			for p := quorum.None; p <= quorum.All; p++ {
+				a := answers(strings.ReplaceAll(members, "r", "i"), p)
+				a.Restarted = strings.Count(members, "r")
+				if want := p >= needed; a.InHigherBallot() != want || a.InBallotZero() != want || a.Wide() != (needed == quorum.None) {
+					t.Errorf("%s with %v: higher %v, zero %v, wide %v", members, p, a.InHigherBallot(), a.InBallotZero(), a.Wide())
+				}
+			}
+		}
+	}
+}
