@@ -21,8 +21,9 @@ type StepError struct {
 
 // NewStepError returns the error for a call's failure.
 func NewStepError(why *protocol.Why) *StepError {
-	e := &StepError{why.Service, Cause(why.Cause), why.Reason, why.Cause}
-	if why.Cause == protocol.Invalid {
+	cause := why.Cause.General()
+	e := &StepError{why.Service, Cause(cause), why.Reason, cause}
+	if cause == protocol.Invalid {
 		e.Cause = CauseFailed
 	}
 	return e
@@ -48,13 +49,13 @@ func WhyOf(e *StepError) *protocol.Why {
 	return &protocol.Why{Cause: e.cause, Service: e.Service, Reason: e.Reason}
 }
 
-// WhyFailed turns the error of a handler or a call into a failure.
+// WhyFailed turns the error of a handler or a call into a failure. Those have only general causes.
 func WhyFailed(service string, err error) *protocol.Why {
 	if step, ok := errors.AsType[*StepError](err); ok {
 		return WhyOf(step)
 	}
 	why := WhyNot(err)
-	why.Service = service
+	why.Cause, why.Service = why.Cause.General(), service
 	return why
 }
 

@@ -58,7 +58,7 @@ func WhyNot(err error) *protocol.Why {
 	case redirected:
 		return &protocol.Why{Cause: protocol.Abandoned, Reason: redirect.Error()}
 	case err == shard.ErrNoKey: // the caller's mistake, which must not count against the service
-		return &protocol.Why{Cause: protocol.Invalid, Reason: err.Error()}
+		return &protocol.Why{Cause: protocol.NoKey, Reason: err.Error()}
 	case errors.As(err, new(UncheckedError)):
 		return &protocol.Why{Cause: protocol.Unreachable, Reason: err.Error()}
 	case errors.Is(err, ErrForgotten):

@@ -13,7 +13,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/setup"
-	"github.com/keelwright/keelwright/internal/shard"
 )
 
 // A Client submits transactions. It is safe for concurrent use, and one is enough for a process.
@@ -67,7 +66,7 @@ func (c *Client) begin(ctx context.Context, m protocol.Submit, results bool, avo
 	}
 	coordinator, refusal := c.conn.Choose(ctx, m.Retries, avoid)
 	if refusal != nil {
-		return nil, &api.RefusedError{Cause: api.Cause(refusal.Why.Cause), RetryAfter: refusal.RetryAfter}
+		return nil, &api.RefusedError{Cause: publicCause(refusal.Why.Cause), RetryAfter: refusal.RetryAfter}
 	}
 	t := &Transaction{submit: m, waits: coordinator.WaitStats}
 	for spans := protocol.SpanShards(m.Ops); ; {
@@ -114,7 +113,8 @@ func (c *Client) submit(ctx context.Context, t *Transaction) error {
 		}
 	}
 	r, err := c.conn.Submit(ctx, m, t.waits)
-	for r.Outcome == protocol.Undecided && r.Why.Paused() && !t.isTry && c.conn.OutwaitPause(ctx, time.Time{}, r.Why.Service) {
+	for r.Outcome == protocol.Undecided && r.Why.Cause == protocol.Paused && !t.isTry &&
+		c.conn.OutwaitPause(ctx, time.Time{}, r.Why.Service) {
 		r, err = c.conn.Submit(ctx, m, t.waits)
 	}
 	switch c.learn(r.Why); {
@@ -123,7 +123,7 @@ func (c *Client) submit(ctx context.Context, t *Transaction) error {
 	case r.Outcome == protocol.Committed:
 		t.results.Store(r.Results)
 		return nil
-	case r.Outcome == protocol.Aborted && r.Why.Cause == protocol.Invalid && r.Why.Reason == shard.ErrNoKey.Error():
+	case r.Outcome == protocol.Aborted && r.Why.Cause == protocol.NoKey:
 		return &api.AbortedError{ID: t.ID(), Cause: api.CauseFailed, Service: r.Why.Service, Reason: r.Why.Reason}
 	case r.Outcome == protocol.Aborted:
 		return &api.AbortedError{ID: t.ID(), Cause: publicCause(r.Why.Cause), Service: r.Why.Service, Reason: r.Why.Reason}
@@ -141,12 +141,12 @@ func (c *Client) submit(ctx context.Context, t *Transaction) error {
 }
 
 func publicCause(cause protocol.Cause) api.Cause {
-	if cause == protocol.Invalid {
+	if cause.General() == protocol.Invalid {
 		// An invalid transaction is aborted, not refused, only once it has failed over to another coordinator.
 		// Commit tries an abandoned one again, and so hears ErrInvalid.
 		return api.CauseAbandoned
 	}
-	return api.Cause(cause)
+	return api.Cause(cause.General())
 }
 
 // Lookup is described at the root package's.

@@ -79,7 +79,7 @@ func abortedBy(err error, failure *protocol.Why) error {
 	if step, ok := errors.AsType[*api.StepError](err); ok && (failure == nil || step.Is(api.ErrDeclined) && failure.Cause == protocol.Timeout) {
 		failure = api.WhyOf(step) // it may have had the others cancelled
 	} else if failure == nil {
-		failure = api.WhyNot(err)
+		failure = api.WhyFailed("", err)
 	}
 	if failure.Cause == protocol.Invalid {
 		return fmt.Errorf("%w: service %q: %s", api.ErrInvalid, failure.Service, printable.String(failure.Reason))

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"time"
 
@@ -39,15 +38,12 @@ type pauseNotice struct {
 
 func (l pauseListener) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
 	switch m := m.(type) {
-	case protocol.Response:
-		if m.Tag == protocol.PauseNoticeTag && m.Service == "" {
-			var n protocol.PauseNotice
-			if json.Unmarshal(m.Body, &n) == nil && n.Version > l.notices[from].Version {
-				l.note(from, n, pauseNoticeLife)
-			}
+	case protocol.PauseNotice:
+		if m.Version > l.notices[from].Version {
+			l.note(from, m, pauseNoticeLife)
 		}
 	case protocol.Refusal:
-		if last := l.notices[from]; m.Why.Paused() && !l.client.Paused(m.Why.Service) {
+		if last := l.notices[from]; m.Why.Cause == protocol.Paused && !l.client.Paused(m.Why.Service) {
 			last.Services = append(last.Services, shard.Service(m.Why.Service))
 			l.note(from, last.PauseNotice, pauseRefusalLife)
 		}

@@ -98,7 +98,7 @@ func (c *Conn) tellTries(now protocol.Time) {
 		u.tries = append(u.tries, protocol.Try{Outcome: protocol.Aborted, Why: why})
 	}
 	for tries := range slices.Chunk(u.tries, protocol.MaxTriesTold) {
-		c.machine.Net.Send(to, api.TelemetryMessage(protocol.Telemetry{Tries: tries, Failures: u.failures}))
+		c.machine.Net.Send(to, protocol.Telemetry{Tries: tries, Failures: u.failures})
 		u.failures = nil
 	}
 	u.tries = slices.Delete(u.tries, 0, len(u.tries))

@@ -74,7 +74,7 @@ func (t *Transaction) MarshalBinary() ([]byte, error) {
 		return nil, err
 	}
 	var e wire.Encoder
-	e.Add(t.submit)
+	e.AddRecord(t.submit)
 	return e.Finish(nil), nil
 }
 

@@ -99,7 +99,7 @@ type Why struct {
 // A Cause is the kind of a [Why].
 type Cause uint8
 
-// The causes. The SDK publishes all but the last under the same numbers.
+// The causes. The SDK publishes those before Invalid under the same numbers.
 const (
 	Abandoned Cause = iota
 	Declined
@@ -112,11 +112,28 @@ const (
 	Stale
 	Contended
 	Invalid
+
+	// Clients act on these, and everybody else goes by their [Cause.General].
+	Paused // an operator has paused the service
+	NoKey  // the service has shards, and the caller gave no key
+
+	LastCause = NoKey
 )
+
+// General returns the cause under which this one is counted, and shown to programs and operators. It is at most Invalid.
+func (c Cause) General() Cause {
+	switch c {
+	case Paused:
+		return Busy
+	case NoKey:
+		return Invalid
+	}
+	return c
+}
 
 func (c Cause) String() string {
 	return [...]string{"abandoned", "declined", "conflict", "failed", "timeout", "unreachable",
-		"busy", "no quorum", "stale", "contended", "invalid"}[c]
+		"busy", "no quorum", "stale", "contended", "invalid"}[c.General()]
 }
 
 // Outcome is what a sorted list says of a transaction.

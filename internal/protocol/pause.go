@@ -2,11 +2,11 @@ package protocol
 
 import "time"
 
-// An operator can pause services; see package ops/pause. What follows travels as JSON in the body of a [Request] or
-// a [Response] that names no service. An earlier release refuses or ignores those, where it would hang up on a new message.
+// An operator can pause services; see package ops/pause. Version 5 has these messages as JSON, so rename no field.
 type (
 	// A PauseOrder begins, renews or ends a pause at one acceptor.
 	PauseOrder struct {
+		Tag      uint64 `json:"-"` // comes back in the report. It is 0 or odd, as a call's is
 		ID       uint64
 		Serial   uint64 // rises from 1 with each order, since they may overtake each other
 		Services []string
@@ -15,6 +15,7 @@ type (
 
 	// A PauseReport answers one.
 	PauseReport struct {
+		Tag uint64 `json:"-"`
 		PauseStamp
 		UnderWay int      // the services' transactions that the acceptor is coordinating
 		Stores   []string // the names under which they are served, which are several if they have shards
@@ -39,16 +40,15 @@ const (
 	// PauseLease is how long a pause outlasts its last order.
 	PauseLease = 5 * time.Second
 
-	// PauseNoticeTag is the tag of the Response that has a PauseNotice. That of any call is odd.
-	PauseNoticeTag = 4
 	// PauseNoticeInterval is how often a notice is repeated while a pause lasts.
 	PauseNoticeInterval = 400 * time.Millisecond
 )
 
-// WhyPaused refuses a transaction of a paused service. A client of an earlier release waits a second for that cause to pass.
+// WhyPaused refuses a transaction of a paused service.
 func WhyPaused(service string) Why {
-	return Why{Cause: Busy, Service: service, Reason: "an operator has paused the service"}
+	return Why{Cause: Paused, Service: service, Reason: "an operator has paused the service"}
 }
 
-// Paused reports whether this is a [WhyPaused].
-func (w Why) Paused() bool { return w == WhyPaused(w.Service) }
+func (PauseOrder) message()  {}
+func (PauseReport) message() {}
+func (PauseNotice) message() {}

@@ -68,7 +68,3 @@ func (Introduce) message() {}
 func (Welcome) message()   {}
 func (Request) message()   {}
 func (Response) message()  {}
-
-// NoServiceTag marks a [Response] that names no service, and answers a lookup of the id in its Body. It says that the outcome
-// waits for the word of a first service which the acceptor does not know. Earlier releases ignore it.
-const NoServiceTag = 4

@@ -136,7 +136,7 @@ func TestAnAbortThatIsBeingObeyedOutlastsEveryDisksLastWrites(t *testing.T) {
 				r.delay("port", "Inquiry")
 			}
 			r.loseEveryLastWrite()
-			r.delay("A B C", "Vote") // port's retraction may be late
+			r.delay("A B C", "Vote Retraction") // port's retraction may be late
 			if r.up("vessel"); asked == "replica" {
 				r.up("replica")
 			}

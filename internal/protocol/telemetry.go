@@ -5,10 +5,11 @@ import "time"
 // Clients and services tell the acceptors what only they can see, so that an operator can ask in one place. No role of
 // the protocol reads any of it, and it may be lost. journal/saying-why.md has the design.
 
-// TelemetryTag marks a [Response] that names no service, and answers no request. An acceptor sends an empty one to say that
-// it takes [Telemetry], which is then the Body of one that it receives. Earlier releases ignore the first, and so
-// are never sent the second.
-const TelemetryTag = 2
+// TelemetryWanted is an acceptor's request for [Telemetry].
+type TelemetryWanted struct{}
+
+func (TelemetryWanted) message() {}
+func (Telemetry) message()       {}
 
 // One [Telemetry] has at most so many of each, which keeps it within [MaxBodyBytes].
 const (

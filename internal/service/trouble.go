@@ -57,9 +57,8 @@ func (p *Participant) tellTrouble(now protocol.Time) {
 	}
 	troubled := len(parts) > 0 || t.reviewError != nil
 	if troubled || t.told {
-		m := api.TelemetryMessage(report)
 		for _, to := range p.host.machine.Audience {
-			p.node.Send(to, m)
+			p.node.Send(to, report)
 		}
 	}
 	t.told = troubled

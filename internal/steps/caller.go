@@ -196,14 +196,16 @@ func (c *Caller) send(now protocol.Time, o *Outgoing) {
 
 // Receive implements [protocol.Machine].
 func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
+	if _, wanted := m.(protocol.TelemetryWanted); wanted {
+		c.audience.add(from)
+		return
+	}
 	response, ok := m.(protocol.Response)
-	if !ok || response.Tag == protocol.NoServiceTag && response.Service == "" {
+	if !ok {
 		c.Client.Receive(now, from, m)
 		return
 	}
 	switch o := c.pending[response.Tag]; {
-	case response.Tag == protocol.TelemetryTag && response.Service == "":
-		c.audience.add(from)
 	case o == nil || o.Service != response.Service:
 	case response.Why != nil:
 		c.onBounce(now, o, response.Why)

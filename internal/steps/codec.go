@@ -95,7 +95,7 @@ func (r Reply) Encode() []byte {
 		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(x.Opening)), uint64(x.Call))
 	}
 	if why := r.Failure; why != nil {
-		b = appendText(appendText(append(b, byte(why.Cause)), why.Service), why.Reason[:min(len(why.Reason), protocol.MaxReasonBytes)])
+		b = appendText(appendText(append(b, byte(why.Cause.General())), why.Service), why.Reason[:min(len(why.Reason), protocol.MaxReasonBytes)])
 	}
 	for _, why := range r.Declines { // without their reasons, which could overfill a header
 		b = appendText(b, why.Service)

@@ -66,7 +66,7 @@ func (c *codec) take(n uint64) []byte {
 	return b
 }
 
-func uvarint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *codec, x *T) {
+func uvarint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64 | ~int](c *codec, x *T) {
 	if !c.reading {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*x))
 		return

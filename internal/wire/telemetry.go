@@ -6,25 +6,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// EncodeTelemetry returns the body of a response that has [protocol.TelemetryTag].
-func EncodeTelemetry(t protocol.Telemetry) []byte {
-	c := codec{buf: make([]byte, 0, 16+128*len(t.Tries))}
-	c.telemetry(&t)
-	return c.buf
-}
-
-// DecodeTelemetry is the inverse of [EncodeTelemetry]. It ignores bytes at the end, where a later release may add fields.
-func (d *Decoder) DecodeTelemetry(body []byte) (t protocol.Telemetry, err error) {
-	if d.c.names == nil {
-		d.c.names = map[string]interned{}
-	}
-	c := codec{buf: body, reading: true, names: d.c.names}
-	if c.telemetry(&t); c.failed {
-		return protocol.Telemetry{}, ErrMalformed
-	}
-	return t, nil
-}
-
 // AppendTry encodes a try for an acceptor's history.
 func AppendTry(b []byte, t *protocol.Try) []byte {
 	c := codec{buf: b}
@@ -45,7 +26,11 @@ func (c *codec) telemetry(t *protocol.Telemetry) {
 	for i := range atMost(c, &t.Failures, protocol.MaxFailuresTold) {
 		f := &t.Failures[i]
 		c.name(&f.Service)
-		c.cause(&f.Cause)
+		cause, _ := c.causeOut(f.Cause, "")
+		c.cause(&cause)
+		if c.reading {
+			f.Cause = cause
+		}
 		uvarint(c, &f.Count)
 	}
 	for i := range atMost(c, &t.Unapplied, protocol.MaxUnappliedTold) {
@@ -61,9 +46,13 @@ func (c *codec) telemetry(t *protocol.Telemetry) {
 
 func (c *codec) try(t *protocol.Try) {
 	c.idAndOutcome(&t.ID, &t.Outcome)
-	c.cause(&t.Why.Cause)
+	cause, reason := c.causeOut(t.Why.Cause, t.Why.Reason)
+	c.cause(&cause)
 	c.text(&t.Why.Service) // a step may have failed because its service's name is too long
-	c.text(&t.Why.Reason)
+	c.text(&reason)
+	if c.reading {
+		t.Why.Cause, t.Why.Reason = c.causeIn(cause, reason), reason
+	}
 	key := t.Key[:min(len(t.Key), protocol.MaxReasonBytes)]
 	if c.bytes(&key, protocol.MaxReasonBytes); c.reading {
 		t.Key = key

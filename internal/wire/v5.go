@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 
@@ -14,11 +15,126 @@ import (
 // encode5 leaves out a message that version 5 lacks.
 func (c *codec) encode5(m protocol.Message) {
 	before := c.end()
-	c.encode(m)
+	c.encode(to5(m))
 	if c.buf[c.tagAt]&^tagFlags == tagLong && c.buf[c.tagAt+1] > lastTagOf5 {
 		c.truncate(before)
 		c.lossy = true
 	}
+}
+
+// Version 5 has some messages as a Request or a Response that names no service, and tells those apart by these tags.
+const (
+	telemetryTag5 = 2
+	noticeTag5    = 4 // a PauseNotice, or an UnknownService. Any other is a PauseReport
+)
+
+// And it has these sentences in the place of a message or a cause. They must never change.
+const (
+	retracted5 = "aborted, and still held"
+	paused5    = "an operator has paused the service"
+	noKey5     = "the service has shards, and the caller gave no key to choose one by, so nothing was applied: give it By"
+)
+
+// to5 returns the message that stands for m in version 5.
+func to5(m protocol.Message) protocol.Message {
+	switch m := m.(type) {
+	case protocol.Retraction:
+		return protocol.Vote{ID: m.ID, Service: m.Service, Cause: protocol.Abandoned, Reason: retracted5}
+	case protocol.UnknownService:
+		id := m.ID.Bytes()
+		return protocol.Response{Tag: noticeTag5, Body: id[:]}
+	case protocol.PauseOrder:
+		return protocol.Request{Tag: m.Tag, Body: asJSON(m)}
+	case protocol.PauseReport:
+		return protocol.Response{Tag: m.Tag, Body: asJSON(m)}
+	case protocol.PauseNotice:
+		return protocol.Response{Tag: noticeTag5, Body: asJSON(m)}
+	case protocol.TelemetryWanted:
+		return protocol.Response{Tag: telemetryTag5}
+	case protocol.Telemetry:
+		body := codec{v5: true}
+		body.telemetry(&m)
+		return protocol.Response{Tag: telemetryTag5, Body: body.buf}
+	}
+	return m
+}
+
+func asJSON(m any) []byte {
+	body, _ := json.Marshal(m) // it has nothing that could fail
+	return body
+}
+
+// fromJSON counts a body's cost as that of items, since its sender may not be trusted.
+func (c *codec) fromJSON(body []byte, m any) bool {
+	return c.count(len(body)/8) && json.Unmarshal(body, m) == nil
+}
+
+// from5 is the inverse of [to5].
+func (c *codec) from5(m protocol.Message) protocol.Message {
+	switch x := m.(type) {
+	case protocol.Vote:
+		if x.Cause == protocol.Abandoned && x.Reason == retracted5 {
+			return protocol.Retraction{Part: protocol.Part{ID: x.ID, Service: x.Service}}
+		}
+	case protocol.Request:
+		if x.Service == "" {
+			order := protocol.PauseOrder{Tag: x.Tag}
+			if c.fromJSON(x.Body, &order) {
+				return order
+			}
+		}
+	case protocol.Response:
+		if x.Service == "" && x.Why == nil {
+			return c.fromResponse5(x.Tag, x.Body)
+		}
+	}
+	return m
+}
+
+func (c *codec) fromResponse5(tag uint64, body []byte) protocol.Message {
+	switch {
+	case tag == telemetryTag5 && len(body) == 0:
+		return protocol.TelemetryWanted{}
+	case tag == telemetryTag5:
+		in := codec{buf: body, reading: true, v5: true, names: c.names}
+		report := read(&in, (*codec).telemetry)
+		c.require(!in.failed)
+		return report
+	case tag == noticeTag5 && len(body) == protocol.IDBytes && !json.Valid(body):
+		return protocol.UnknownService{ID: protocol.IDFromBytes([protocol.IDBytes]byte(body))}
+	case tag == noticeTag5:
+		var notice protocol.PauseNotice
+		c.require(c.fromJSON(body, &notice))
+		return notice
+	}
+	report := protocol.PauseReport{Tag: tag}
+	c.require(c.fromJSON(body, &report))
+	return report
+}
+
+// causeOut returns a cause and its reason as they are written.
+func (c *codec) causeOut(cause protocol.Cause, reason string) (protocol.Cause, string) {
+	switch {
+	case !c.v5 || cause <= protocol.Invalid:
+		return cause, reason
+	case cause == protocol.Paused:
+		return protocol.Busy, paused5
+	case cause == protocol.NoKey:
+		return protocol.Invalid, noKey5
+	}
+	c.lossy = true
+	return cause.General(), reason
+}
+
+// causeIn is the inverse of [codec.causeOut].
+func (c *codec) causeIn(cause protocol.Cause, reason string) protocol.Cause {
+	switch {
+	case c.v5 && cause == protocol.Busy && reason == paused5:
+		return protocol.Paused
+	case c.v5 && cause == protocol.Invalid && reason == noKey5:
+		return protocol.NoKey
+	}
+	return cause
 }
 
 // leaveOut takes the place of [codec.added].

@@ -82,3 +82,13 @@ func TestAProgramFromBeforeTheReleaseIsToldApart(t *testing.T) {
 		}
 	}
 }
+
+func TestVersion5HasASentenceForEachOfItsCauses(t *testing.T) {
+	for _, cause := range []protocol.Cause{protocol.Paused, protocol.NoKey} {
+		why := protocol.Why{Cause: cause, Service: "port", Reason: "in any words"}
+		read, err := decode(encode5(protocol.Vote{Cause: cause}, protocol.Refusal{Why: why}))
+		if err != nil || read[0].(protocol.Vote).Cause != cause || read[1].(protocol.Refusal).Why.Cause != cause {
+			t.Errorf("cause %d was read as %#v, %v", cause, read, err)
+		}
+	}
+}

@@ -112,7 +112,7 @@ type Decoder struct {
 	c codec
 }
 
-// Decode passes each message to f, up to the first error. Payloads, bodies and rosters refer to
+// Decode passes each message to f, up to the first error. Payloads, bodies, keys and rosters refer to
 // the envelope's bytes; nothing else does.
 func (d *Decoder) Decode(envelope []byte, f func(protocol.Message)) error {
 	_, err := d.DecodeAtMost(envelope, 0, f)
@@ -144,6 +144,8 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			c.prepare(&prepare)
 		case tag == tagDecision && d.OnDecision != nil:
 			c.decision(&decision)
+		case c.v5:
+			m = c.from5(c.decode(tag))
 		default:
 			m = c.decode(tag)
 		}

@@ -2,7 +2,6 @@ package pause
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,9 +42,11 @@ type link struct {
 	answers  chan answer
 }
 
+// An answer is a store's response, or else an acceptor's report with its tag.
 type answer struct {
 	from protocol.AcceptorID
 	protocol.Response
+	report *protocol.PauseReport
 }
 
 func (l *link) Connected(now protocol.Time, p protocol.Peer, who protocol.Identity) {
@@ -54,9 +55,15 @@ func (l *link) Connected(now protocol.Time, p protocol.Peer, who protocol.Identi
 }
 
 func (l *link) Receive(now protocol.Time, from protocol.Peer, m protocol.Message) {
-	sender := l.Hear(now, from, m)
-	if r, ok := m.(protocol.Response); ok && sender != routing.Nobody && r.Tag%2 == 1 && len(l.answers) < maxAnswers {
-		l.answers <- answer{sender, r}
+	a := answer{from: l.Hear(now, from, m)}
+	switch m := m.(type) {
+	case protocol.Response:
+		a.Response = m
+	case protocol.PauseReport:
+		a.Tag, a.report = m.Tag, &m
+	}
+	if a.Tag != 0 && a.from != routing.Nobody && len(l.answers) < maxAnswers {
+		l.answers <- a
 	}
 }
 
@@ -73,9 +80,10 @@ func (l *link) reachable() []protocol.AcceptorID {
 }
 
 func (l *link) sendOrder(tag uint64) {
-	body, _ := json.Marshal(l.order) // it has nothing that could fail
+	order := l.order
+	order.Tag = tag
 	for _, a := range l.Online {
-		l.Send(a, protocol.Request{Tag: tag, Body: body})
+		l.Send(a, order)
 	}
 }
 
@@ -141,16 +149,13 @@ func (o *operator) askAcceptors(ctx context.Context) error {
 		wait = surveyWait
 	}
 	o.latest = map[protocol.AcceptorID]protocol.PauseReport{}
-	older, began := map[protocol.AcceptorID]bool{}, time.Now()
+	began := time.Now()
 	answered := func(a protocol.AcceptorID) bool { _, ok := o.latest[a]; return ok }
 	o.ask(ctx, func(tag uint64) func(time.Duration) {
 		return func(time.Duration) { o.link.sendOrder(tag) }
 	}, func(a answer) {
-		var r protocol.PauseReport
-		if a.Why != nil {
-			older[a.from] = true
-		} else if a.Service == "" && json.Unmarshal(a.Body, &r) == nil {
-			o.latest[a.from] = r
+		if r := a.report; r != nil {
+			o.latest[a.from] = *r
 			o.layout, _ = o.layout.Merge(r.Layout)
 			for _, name := range r.Stores {
 				o.stores[name] = true
@@ -164,10 +169,7 @@ func (o *operator) askAcceptors(ctx context.Context) error {
 		}
 		return !tooFew && (!doubt || len(o.awaited()) == 0)
 	})
-	switch g, lacking := o.lacksMajority(answered); {
-	case lacking && len(older) > 0:
-		return fmt.Errorf("the acceptors %v are of a release that cannot pause: upgrade them", slices.Sorted(maps.Keys(older)))
-	case lacking:
+	if g, lacking := o.lacksMajority(answered); lacking {
 		return fmt.Errorf("no majority of group %d answered", g)
 	}
 	return nil
@@ -245,8 +247,6 @@ func objection(a answer, empty bool) error {
 		return errors.New("is not connected, so its store cannot be checked: start it")
 	case err != nil:
 		return err
-	case r.Failure != nil && r.Failure.Cause == protocol.Invalid:
-		return errors.New("is of a release that cannot pause: upgrade it")
 	case r.Failure != nil && r.Failure.Reason == shard.ErrMoving.Error():
 		return shard.ErrMoving
 	case r.Failure != nil:

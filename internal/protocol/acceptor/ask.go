@@ -27,8 +27,7 @@ func (rs *responder) onAsk(from *session, m protocol.Ask) {
 		rs.answer(from, m)
 	}
 	if from.Role == protocol.RoleClient && len(m.Roster) == 0 && rs.awaitsAStranger(from, m.ID) {
-		id := m.ID.Bytes()
-		rs.net.Send(from.peer, protocol.Response{Tag: protocol.NoServiceTag, Body: id[:]})
+		rs.net.Send(from.peer, protocol.UnknownService{ID: m.ID})
 	}
 }
 

@@ -91,14 +91,14 @@ func (an *announcer) measureDecision(c *coordination, outcome protocol.Outcome, 
 	if outcome != protocol.Aborted {
 		return
 	}
-	an.measures.Aborts[why.Cause]++
+	an.measures.Aborts[why.Cause.General()]++
 	if svc := an.peers.services[why.Service]; svc != nil {
 		svc.measures.Aborts++
 	}
 }
 
 func (co *collector) measureRefusal(why protocol.Why) {
-	co.measures.Refusals[why.Cause]++
+	co.measures.Refusals[why.Cause.General()]++
 	if svc := co.peers.services[why.Service]; svc != nil {
 		svc.measures.Refusals++
 	}

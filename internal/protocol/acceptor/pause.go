@@ -3,7 +3,6 @@
 package acceptor
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -75,13 +74,13 @@ func (lg *ledger) mayCommitFor(p *pause, record protocol.Message) bool {
 // isPausing reports whether an operator has given an order in this session, which may then ask services what they hold.
 func (s *session) isPausing() bool { return s.pauseSerial > 0 }
 
-func (a *Acceptor) onPauseOrder(from *session, m protocol.Request) {
-	p := pause{until: a.now + protocol.PauseLease}
-	if json.Unmarshal(m.Body, &p.PauseOrder) != nil || p.Serial < from.pauseSerial {
+func (a *Acceptor) onPauseOrder(from *session, m protocol.PauseOrder) {
+	p := pause{PauseOrder: m, until: a.now + protocol.PauseLease}
+	if p.Serial < from.pauseSerial {
 		return
 	}
 	from.pauseSerial = p.Serial
-	slices.Sort(p.Services)
+	p.Services = slices.Sorted(slices.Values(p.Services))
 	ps := &a.pauses
 	switch i := slices.IndexFunc(ps.all, func(x pause) bool { return x.ID == p.ID }); {
 	case i >= 0 && p.Hold:
@@ -98,7 +97,7 @@ func (a *Acceptor) onPauseOrder(from *session, m protocol.Request) {
 		a.announcePauses()
 	}
 
-	report := protocol.PauseReport{PauseStamp: p.PauseStamp, Layout: a.layout}
+	report := protocol.PauseReport{Tag: m.Tag, PauseStamp: p.PauseStamp, Layout: a.layout}
 	for _, c := range a.underWay.Scheduled() {
 		if slices.ContainsFunc(c.parts, p.coversPart) {
 			report.UnderWay++
@@ -111,7 +110,7 @@ func (a *Acceptor) onPauseOrder(from *session, m protocol.Request) {
 	}
 	slices.Sort(report.Stores) // so that a run can be repeated
 	report.Gone = slices.DeleteFunc(a.goneStores(), func(name string) bool { return !p.covers(name) })
-	a.sendJSON(from, m.Tag, report)
+	a.net.Send(from.peer, report)
 }
 
 // goneStores returns the names that are bound to a store, but whose service has been revoked or has never connected.
@@ -152,11 +151,5 @@ func (a *Acceptor) tellOfPauses(s *session) {
 		notice.Services = append(notice.Services, p.Services...)
 	}
 	notice.Services = slices.DeleteFunc(notice.Services, func(name string) bool { return !s.mayAddress(name) })
-	a.sendJSON(s, protocol.PauseNoticeTag, notice)
-}
-
-func (a *Acceptor) sendJSON(to *session, tag uint64, v any) {
-	body, err := json.Marshal(v)
-	protocol.Assert(err == nil, "our own types can be encoded")
-	a.net.Send(to.peer, protocol.Response{Tag: tag, Body: body})
+	a.net.Send(s.peer, notice)
 }

@@ -245,11 +245,12 @@ func (r *stepsRiot) check(v *visitor, m protocol.Message) {
 			r.Fatalf("%s was sent %+v", v.Holder, m)
 		}
 	case protocol.Response:
-		if m.Tag == protocol.NoServiceTag && m.Service == "" && v.Role == protocol.RoleClient {
-			return // the acceptor's own notice, since what it relays names a service
-		}
 		from := r.calls[m.Tag]
 		if bounced := from == v && m.Why != nil; !bounced && (from.Role != protocol.RoleParticipant || !slices.Contains(from.Services, m.Service) || !mayAddressService(v, m.Service) || m.Why != nil) {
+			r.Fatalf("%s was sent %+v", v.Holder, m)
+		}
+	case protocol.UnknownService:
+		if v.Role != protocol.RoleClient {
 			r.Fatalf("%s was sent %+v", v.Holder, m)
 		}
 	case protocol.Accepted:

@@ -305,7 +305,7 @@ func (r *riot) message() protocol.Message {
 	case k < 55:
 		return protocol.Vote{
 			ID: r.id(), Service: r.name(), Age: r.age(), Prepared: r.rand.IntN(3) > 0, Vetoed: r.rand.IntN(2) == 0,
-			Cause: protocol.Cause(r.rand.IntN(12)), Reason: strings.Repeat("\x00", pick(r.rand, 0, protocol.MaxReasonBytes)),
+			Cause: protocol.Cause(r.rand.IntN(int(protocol.LastCause) + 2)), Reason: strings.Repeat("\x00", pick(r.rand, 0, protocol.MaxReasonBytes)),
 		}
 	case k < 67:
 		return protocol.Ask{ID: r.id(), Age: r.age()}

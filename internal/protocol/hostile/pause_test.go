@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -14,13 +13,9 @@ func TestCallersWaitQuietlyUntilThePauseOfADeadOperatorEnds(t *testing.T) {
 	g := newGroup(t, production)
 	began, lastPaused, resumed := g.now, g.now, 0
 	g.client(0, "web").react = func(m protocol.Message) {
-		r, ok := m.(protocol.Response)
-		if !ok || r.Tag != protocol.PauseNoticeTag {
+		notice, ok := m.(protocol.PauseNotice)
+		if !ok {
 			return
-		}
-		var notice protocol.PauseNotice
-		if err := json.Unmarshal(r.Body, &notice); err != nil {
-			t.Fatal(err)
 		}
 		if silence := g.now - lastPaused; silence > 2*protocol.PauseNoticeInterval {
 			t.Errorf("the client heard nothing of the pause for %v", silence)
@@ -32,7 +27,7 @@ func TestCallersWaitQuietlyUntilThePauseOfADeadOperatorEnds(t *testing.T) {
 		}
 	}
 	operator := g.join(0, protocol.Identity{Role: protocol.RoleClient, Holder: "admin", LookupsOnly: true})
-	operator.say(protocol.Request{Tag: 1, Body: []byte(`{"ID": 1, "Serial": 1, "Services": ["yard"], "Hold": true}`)})
+	operator.say(protocol.PauseOrder{Tag: 1, ID: 1, Serial: 1, Services: []string{"yard"}, Hold: true})
 	g.run(10 * ms)
 	operator.leave()
 	if g.run(protocol.PauseLease + time.Second); resumed != 1 || lastPaused > began+protocol.PauseLease+10*ms {

@@ -246,7 +246,7 @@ func (p *Participant) retractAll() {
 func (p *Participant) retract(s *localPart) {
 	for _, a := range p.Online {
 		if a.Group() == s.tx.id.Epoch.Series.Group() {
-			p.Send(a, protocol.Retraction(s.part()))
+			p.Send(a, protocol.Retraction{Part: s.part()})
 		}
 	}
 }
