@@ -51,7 +51,7 @@ func (h *Host) check(q *steps.Query, service, key string, slot shard.Slot) {
 
 func (h *Host) lookUp(client, service, key string, slot shard.Slot) (steps.Reply, error) {
 	if slot == shard.Control {
-		return h.tellTable()
+		return h.tellTable(key)
 	}
 	return h.read(client, service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
 		switch slot {

@@ -105,7 +105,7 @@ func (p *Participant) noteTenure() {
 }
 
 // tellTable answers a question about the slots. A service that is not a shard finds nothing.
-func (h *Host) tellTable() (reply steps.Reply, err error) {
+func (h *Host) tellTable(question string) (reply steps.Reply, err error) {
 	if h.p.sharding == nil {
 		return reply, nil
 	}
@@ -114,6 +114,7 @@ func (h *Host) tellTable() (reply steps.Reply, err error) {
 	err = h.p.guard(func() error {
 		t, err := h.p.sharding.Table(ctx)
 		if err == nil {
+			t.Linked = question == shard.WithLinks
 			reply = steps.Reply{Found: true, Value: t.Encode()}
 		}
 		return err

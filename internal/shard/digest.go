@@ -4,7 +4,6 @@ package shard
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,14 +25,11 @@ func (d Digest) Encode() []byte {
 	return b
 }
 
-// ErrNoDigest means that a move could not be checked.
-var ErrNoDigest = errors.New("no slot can move until the command and all the replicas of both shards are upgraded to a release that compares the copy with its original")
-
 // Check fails unless the source's encoded digest is of the same rows.
 func (d Digest) Check(source []byte) error {
 	var tables map[string]uint64
 	if json.Unmarshal(source, &tables) != nil {
-		return ErrNoDigest
+		return ErrMalformed
 	}
 	for _, name := range slices.AppendSeq(slices.Sorted(maps.Keys(tables)), maps.Keys(d.Tables)) {
 		if tables[name] != d.Tables[name] {

@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
@@ -44,21 +45,32 @@ type Head struct {
 	Range
 	Move, Position uint64
 	Generation     uint64 // for Give, Take and Settle
+	Previous       uint64 // for the same: see [Link]
 	Owner          uint16 // for the same
-	Tenure         uint64 // for Settle: the store's, as read before the other shards were asked
+	Tenure         uint64 // for Receive, the store's. For Settle too, as read before the other shards were asked
 	Offset         uint32 // for Export
 	More           bool   // for Import: further pieces follow. For Keep: the shard has been told before. For Settle: [MayHideALoss]
 	Discard        bool   // for Drop: the operator's word that rows may go which have no known copy
 }
 
+// orderVersion begins an order. 3970b333 had none, and reads this one as a slot that does not exist.
+const orderVersion = "\xff\xff\x02"
+
+// ErrOldCommand is the answer to an order of 3970b333, whose moves and repairs leave no [Link].
+var ErrOldCommand = errors.New("this `keelwright shard` command is from another release: use that of the shards")
+
 // Encode returns the order's bytes.
 func (o Order) Encode() []byte {
-	b, _ := binary.Append(nil, binary.BigEndian, o.Head)
+	b, _ := binary.Append([]byte(orderVersion), binary.BigEndian, o.Head)
 	return append(b, o.Data...)
 }
 
 // DecodeOrder is the inverse of [Order.Encode].
 func DecodeOrder(b []byte) (o Order, _ error) {
+	b, current := bytes.CutPrefix(b, []byte(orderVersion))
+	if !current {
+		return o, ErrOldCommand
+	}
 	n, err := binary.Decode(b, binary.BigEndian, &o.Head)
 	if err != nil || !o.First.Valid() || !o.Last.Valid() || o.First > o.Last || o.Owner >= MaxShards {
 		return o, ErrMalformed
@@ -77,11 +89,12 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 		return r, ErrDoubt
 	}
 	at := func(p Phase) bool { return r.Phase == p && r.Move == o.Move && r.Position == o.Position }
+	sameTenure := uint32(o.Tenure) == uint32(s.Tenure) // so the store is still the one that the command saw
 	next, ok := r, false
 	enter := func(p Phase) { next.Phase, next.Move, next.Position = p, o.Move, 0 }
 	switch o.Op {
 	case Receive:
-		ok = r.Phase == Absent
+		ok = r.Phase == Absent && sameTenure
 		enter(Receiving)
 	case Close:
 		ok = r.Phase == Open
@@ -94,9 +107,10 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 	case Import:
 		ok, next.Position = at(Receiving), r.Position+1
 	case Give:
-		ok, next = at(Drained) && Later(o.Generation, r.Generation) && o.Owner != s.Shard, s.ownedBy(o)
+		ok, next = at(Drained) && o.renames(r) && o.Previous == r.Generation && o.Owner != s.Shard, s.ownedBy(o)
+		next.Gave = true
 	case Take:
-		ok, next = at(Receiving) && Later(o.Generation, r.Generation) && o.Owner == s.Shard, s.ownedBy(o)
+		ok, next = at(Receiving) && o.renames(r) && o.Owner == s.Shard, s.ownedBy(o)
 	case Disown:
 		ok = r.Phase == Leftover || r.Phase == Receiving
 		enter(Leftover)
@@ -110,12 +124,13 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 			next.Move++ // any other name will do, but for the 0 of a record that no order has touched
 		}
 	case Settle:
-		ok, next = uint32(o.Tenure) == uint32(s.Tenure) && (Later(o.Generation, r.Generation) || o.Generation == r.Generation && s.Doubts(r)), s.ownedBy(o)
+		overrules := Later(o.Generation, r.Generation) || s.Doubts(r) && !Later(r.Generation, o.Generation)
+		ok, next = sameTenure && overrules, s.ownedBy(o)
 		if next.Phase == Leftover && o.More {
 			next.Position = s.stale(r, onceEmptied)
 		} else if next.Phase == Leftover {
 			next.Position = s.stale(r, o.Generation)
-		} else if Later(o.Generation, r.Generation) || r.Move == Emptied {
+		} else if o.Generation != r.Generation || r.Move == Emptied {
 			next.Move, next.Generation = Emptied, o.Generation|onceEmptied
 		}
 	case Keep:
@@ -127,6 +142,11 @@ func (s Self) Apply(o Head, r Record) (Record, error) {
 		return r, ErrOvertaken
 	}
 	return next, nil
+}
+
+// renames reports whether a switch is later than a record, and has a name of its own.
+func (o Head) renames(r Record) bool {
+	return Later(o.Generation, r.Generation) && !sameName(o.Generation, o.Previous)
 }
 
 // stale returns the digest of the rows that may be deleted if the slot is another's in some generation. A restore takes generations back, so
@@ -151,6 +171,7 @@ func (s Self) Forsakes(o Head, r Record) bool {
 
 func (s Self) ownedBy(o Head) Record {
 	r := Record{Phase: Leftover, Owner: o.Owner, Generation: o.Generation, Holder: s.Holder, Tenure: s.Tenure, Move: o.Move}
+	r.Previous = o.Previous
 	if o.Owner == s.Shard {
 		r.Phase = Open
 	}

@@ -26,6 +26,8 @@ const (
 func (p Phase) Owned() bool { return p >= Open }
 
 // A Record is what a store keeps of one slot. It is saved as these fields in order, big-endian, after a version byte.
+// Version 1 ends before the [Link]. It is still written where that is empty, so 3970b333 can read a slot's record until
+// the slot is moved.
 type Record struct {
 	Phase      Phase
 	Owner      uint16 // the shard that had the slot in this generation
@@ -34,29 +36,45 @@ type Record struct {
 	Tenure     uint64 // the store's when the slot was opened here; 0 stands for that in which it became a shard
 	Move       uint64 // the random name of the move that is under way
 	Position   uint64 // how many pages that move has copied; in a leftover, the [Digest] of the rows that may be deleted
+	Link
 }
 
-const (
-	recordVersion = 1
-	recordBytes   = 44
-)
+// A Link ties a generation to the one before it. It is empty if 3970b333 or an earlier release made the move.
+type Link struct {
+	Previous uint64 // the generation that the slot had at the source of its last move
+	Gave     bool   // this store was that source, and has not just been told of the move by a repair
+}
+
+// The lengths of a record's two versions.
+const unlinkedRecordBytes, linkedRecordBytes = 44, 53
 
 // ErrMalformed means that bytes are not what they should be the encoding of.
 var ErrMalformed = errors.New("a shard's record or message is malformed, or comes from a release with another format")
 
 // Encode returns the record's bytes.
 func (r Record) Encode() []byte {
-	b, _ := binary.Append([]byte{recordVersion}, binary.BigEndian, r)
+	b, _ := binary.Append([]byte{2}, binary.BigEndian, r)
+	if r.Link == (Link{}) {
+		b[0], b = 1, b[:unlinkedRecordBytes]
+	}
 	return b
 }
 
 // DecodeRecord is the inverse of [Record.Encode]. Every part calls it, so it does without reflection.
 func DecodeRecord(b []byte) (Record, error) {
-	if len(b) != recordBytes || b[0] != recordVersion || Phase(b[1]) > Doubted {
+	be, link := binary.BigEndian, Link{}
+	if len(b) == linkedRecordBytes && b[0] == 2 {
+		link = Link{be.Uint64(b[44:]), b[52] != 0}
+	} else if len(b) != unlinkedRecordBytes || b[0] != 1 {
 		return Record{}, ErrMalformed
 	}
-	be := binary.BigEndian
-	return Record{Phase(b[1]), be.Uint16(b[2:]), be.Uint64(b[4:]), be.Uint64(b[12:]), be.Uint64(b[20:]), be.Uint64(b[28:]), be.Uint64(b[36:])}, nil
+	if Phase(b[1]) > Doubted {
+		return Record{}, ErrMalformed
+	}
+	return Record{
+		Phase: Phase(b[1]), Owner: be.Uint16(b[2:]), Generation: be.Uint64(b[4:]), Holder: be.Uint64(b[12:]),
+		Tenure: be.Uint64(b[20:]), Move: be.Uint64(b[28:]), Position: be.Uint64(b[36:]), Link: link,
+	}, nil
 }
 
 // Self is a shard as its own process knows it.

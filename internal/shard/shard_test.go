@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"bytes"
+	"encoding/hex"
 	"reflect"
+	"strings"
 	"testing"
 )
 
@@ -43,6 +46,24 @@ func TestAddingAShardMovesOnlyItsShare(t *testing.T) {
 	}
 }
 
+// The bytes are those of 3970b333.
+func TestTheFormatsBeforeLinksAreStillReadAndWritten(t *testing.T) {
+	const record = "01 03 0001 0000000000000002 0000000000000003 0000000000000004 0000000000000005 0000000000000006"
+	const table = "00000001 00000002 0400 03 00 0001 0000000000000002 0000000000000000"
+	bytesOf := func(text string) []byte { return must(hex.DecodeString(strings.ReplaceAll(text, " ", ""))) }
+	r := must(DecodeRecord(bytesOf(record)))
+	if r != (Record{Open, 1, 2, 3, 4, 5, 6, Link{}}) || !bytes.Equal(r.Encode(), bytesOf(record)) {
+		t.Errorf("the record is read as %+v, and written as %x", r, r.Encode())
+	}
+	got := must(DecodeTable(bytesOf(table)))
+	if got.Linked || got.Entries[Slots] != (Self{Tenure: 4}).Entry(r) || !bytes.Equal(got.Encode(), bytesOf(table)) {
+		t.Errorf("the table ends with %+v, and is written as %x", got.Entries[Slots], got.Encode())
+	}
+	if _, err := DecodeOrder(Order{Head: Head{Op: Give, Range: Range{1, 1}}}.Encode()[len(orderVersion):]); err != ErrOldCommand {
+		t.Errorf("an order with no version gave %v", err)
+	}
+}
+
 func roundTrips[T interface{ Encode() []byte }](t *testing.T, b []byte, decode func([]byte) (T, error)) {
 	v, err := decode(b)
 	if err != nil {
@@ -54,10 +75,11 @@ func roundTrips[T interface{ Encode() []byte }](t *testing.T, b []byte, decode f
 }
 
 func FuzzWhatIsDecodedCanBeEncodedAgain(f *testing.F) {
-	table := &Table{Tenure: 2}
-	table.Entries[7] = Entry{Closed, true, 3, 4, 5}
+	table := &Table{Tenure: 2, Linked: true}
+	table.Entries[7] = Entry{Closed, true, 3, 4, 5, Link{6, true}}
 	for _, b := range [][]byte{
-		table.Encode(), Record{Drained, 1, 2, 3, 4, 5, 6}.Encode(), Order{Head{Op: Give, Range: Range{1, 9}}, []byte("x")}.Encode(),
+		table.Encode(), Record{Drained, 1, 2, 3, 4, 5, 6, Link{7, true}}.Encode(), Record{Phase: Open}.Encode(),
+		Order{Head{Op: Give, Range: Range{1, 9}}, []byte("x")}.Encode(),
 		Page{[]byte("next"), []Row{{[]byte("k"), []byte("v")}}, []Row{{[]byte("claim"), nil}}}.Encode(),
 	} {
 		f.Add(b)

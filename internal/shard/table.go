@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 )
@@ -12,58 +13,79 @@ type Entry struct {
 	Owner      uint16
 	Generation uint64
 	Move       uint64 // while the slot is closed, or if it is [Emptied]
+	Link
 }
 
 // Entry describes a record.
 func (s Self) Entry(r Record) Entry {
-	e := Entry{Phase: r.Phase, Doubt: s.Doubts(r), Owner: r.Owner, Generation: r.Generation}
+	e := Entry{Phase: r.Phase, Doubt: s.Doubts(r), Owner: r.Owner, Generation: r.Generation, Link: r.Link}
 	if r.Phase > Open || r.Move == Emptied {
 		e.Move = r.Move
 	}
 	return e
 }
 
-// A Table is what a shard tells others of itself. Its bytes are the restores and the tenure, four each, and then a [run] for each run
-// of equal entries. 9d016a19 takes both numbers for the tenure, and only hands that back.
+// A Table is what a shard tells others of itself. Its bytes are the restores and the tenure, four each, and then a
+// [run] for each run of equal entries. If the question has [WithLinks], each run's [Link] follows the last run.
 type Table struct {
 	Tenure   uint64
 	Restores uint32           // see [Self]
+	Linked   bool             // false if it is from or for 3970b333
 	Entries  [Slots + 1]Entry // by slot
 }
 
+// WithLinks is the data of a question for a table. 3970b333 neither sends it nor reads it.
+const WithLinks = "links"
+
 type run struct {
-	Last Slot
-	Entry
+	Last             Slot
+	Phase            Phase
+	Doubt            bool
+	Owner            uint16
+	Generation, Move uint64
 }
 
 // Encode returns the table's bytes.
 func (t *Table) Encode() []byte {
 	b := binary.BigEndian.AppendUint64(nil, uint64(t.Restores)<<32|t.Tenure)
+	var links []Link
 	for slot := Slot(1); slot <= Slots; slot++ {
-		if slot == Slots || t.Entries[slot] != t.Entries[slot+1] {
-			b, _ = binary.Append(b, binary.BigEndian, run{slot, t.Entries[slot]})
+		if e := &t.Entries[slot]; slot == Slots || *e != t.Entries[slot+1] {
+			b, _ = binary.Append(b, binary.BigEndian, run{slot, e.Phase, e.Doubt, e.Owner, e.Generation, e.Move})
+			links = append(links, e.Link)
 		}
+	}
+	if t.Linked {
+		b, _ = binary.Append(b, binary.BigEndian, links)
 	}
 	return b
 }
 
 // DecodeTable is the inverse of [Table.Encode].
 func DecodeTable(b []byte) (*Table, error) {
-	t := new(Table)
-	n, err := binary.Decode(b, binary.BigEndian, &t.Tenure)
+	t, in := new(Table), bytes.NewReader(b)
+	if binary.Read(in, binary.BigEndian, &t.Tenure) != nil {
+		return nil, ErrMalformed
+	}
 	t.Restores, t.Tenure = uint32(t.Tenure>>32), uint64(uint32(t.Tenure))
-	for slot := Slot(1); slot <= Slots && err == nil; {
+	var runs []run
+	for last := None; last < Slots; {
 		var r run
-		b = b[n:]
-		if n, err = binary.Decode(b, binary.BigEndian, &r); r.Last < slot || r.Last > Slots || r.Owner >= MaxShards {
+		if binary.Read(in, binary.BigEndian, &r) != nil || r.Last <= last || r.Last > Slots || r.Owner >= MaxShards {
 			return nil, ErrMalformed
 		}
-		for ; slot <= r.Last; slot++ {
-			t.Entries[slot] = r.Entry
-		}
+		runs, last = append(runs, r), r.Last
 	}
-	if err != nil || n != len(b) {
+	links := make([]Link, len(runs))
+	t.Linked = in.Len() > 0
+	if t.Linked && (binary.Read(in, binary.BigEndian, links) != nil || in.Len() > 0) {
 		return nil, ErrMalformed
+	}
+	slot := Slot(1)
+	for i, r := range runs {
+		for ; slot <= r.Last; slot++ {
+			t.Entries[slot] = Entry{r.Phase, r.Doubt, r.Owner, r.Generation, r.Move, links[i]}
+		}
 	}
 	return t, nil
 }
@@ -97,26 +119,4 @@ func (t *Table) Moves() (n uint32) {
 		n += uint32(e.Generation & countBits)
 	}
 	return n
-}
-
-// Orphan follows each slot that a shard has given away, and returns the first whose heir has no record of getting it.
-// If the shard is in doubt it cannot know what it gave away, and is itself returned. table returns nil for a shard that does not answer.
-func Orphan(giver int, table func(shard int) *Table) (_ Slot, heir int) {
-	for slot := Slot(1); slot <= Slots; slot++ {
-		if t := table(giver); t != nil && t.Entries[slot].Doubt {
-			return slot, giver
-		}
-		for t := table(giver); t != nil && t.Entries[slot].Generation > 0 && !t.Entries[slot].Phase.Owned(); {
-			given := t.Entries[slot]
-			if t = table(int(given.Owner)); t == nil {
-				break
-			}
-			if got := t.Entries[slot]; misses(got.Generation, given.Generation) && (got.Phase != Receiving || given.Phase != Leftover) {
-				return slot, int(given.Owner)
-			} else if !Later(got.Generation, given.Generation) {
-				break
-			}
-		}
-	}
-	return None, 0
 }

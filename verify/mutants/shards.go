@@ -7,11 +7,23 @@ var shardBugs = []bug{
 	{"repair-deletes-the-only-copy", "A repair takes a restored shard's rows for stale, whatever became of their slot.", []edit{
 		{shard, "case r.Generation == 1 && r.Move == 0 && !wasEmptied(generation) && s.Tenure <= r.Tenure+1:", "case true:"},
 	}},
-	{"undated-move", "Two clusters' moves of a slot give it the same generation.", []edit{
-		{shard, "return join(generation, ms/1000<<33|ms%1000<<22)", "return generation + ms*0"},
+	{"unnamed-move", "Two clusters' moves of a slot give it the same generation.", []edit{
+		{shard, "name += uint64(random) + 1", "name += uint64(random)*0 + 1"},
 	}},
-	{"abandoned-count-wins", "A repair trusts the highest count, though a later move has a lower one.", []edit{
-		{shard, "latest.Generation = join(latest.Generation+1, e.Generation)", "_ = e"},
+	{"move-with-old-name", "A shard takes a move that has the name of the one before.", []edit{
+		{shard, "&& !sameName(o.Generation, o.Previous)", ""},
+	}},
+	{"any-name-will-do", "A move counts though its two ends name it differently.", []edit{
+		{shard, "return sameName(got, given.Generation) && !Later(", "return !Later("},
+	}},
+	{"abandoned-count-wins", "A repair trusts the highest count, though its owner lacks a move that has a lower one.", []edit{
+		{shard, "latest.Generation++", "_ = latest"},
+	}},
+	{"broken-chain-overwritten", "A repair replaces the only record of a move that the owner has missed.", []edit{
+		{shard, "stranded || !leadsTo(latest, entries, shard)", "stranded"},
+	}},
+	{"moves-before-repair", "A slot moves to a shard whose record of a lost move has not been looked at.", []edit{
+		{shard, "return anyStranded(entries, -1) || slices", "return slices"},
 	}},
 	{"gives-way-unmarked", "A shard that gives a slot up to an abandoned past goes on confirming its rows.", []edit{
 		{shard, "s.Restores > 1", "false"},

@@ -26,7 +26,8 @@ const (
 // move takes slots to another shard. It returns how long they were closed, and how much of that went on
 // pages that were not small, which is what a smaller move would save.
 func (m *Mover) move(ctx context.Context, move shard.Move) (closed, copying time.Duration, err error) {
-	head := shard.Head{Range: move.Range, Move: rand.Uint64(), Generation: move.Generation, Owner: uint16(move.To)}
+	head := shard.Head{Range: move.Range, Move: rand.Uint64(), Owner: uint16(move.To)}
+	head.Tenure, head.Previous, head.Generation = move.Tenure, move.Previous, move.Generation
 	if _, err := m.commit(ctx, move.To, shard.Receive, head, nil); err != nil {
 		return 0, 0, err
 	}
@@ -55,10 +56,7 @@ func (m *Mover) move(ctx context.Context, move shard.Move) (closed, copying time
 	err = m.transact(ctx, func(ctx context.Context) error {
 		digest, err := m.order(ctx, move.From, shard.Give, head, nil)
 		if err == nil {
-			digest, err = m.order(ctx, move.To, shard.Take, head, digest)
-		}
-		if err == nil && len(digest) == 0 {
-			return final{shard.ErrNoDigest}
+			_, err = m.order(ctx, move.To, shard.Take, head, digest)
 		}
 		return err
 	})

@@ -33,7 +33,7 @@ type Mover struct {
 	Discard bool                             // is the operator's word that rows may be deleted which have no known copy
 	Report  func(format string, args ...any) // is told of progress, a line at a time
 
-	// Step, if not nil, takes the place of [keelwright.Step], so that a test can answer as another release would.
+	// Step, if not nil, takes the place of [keelwright.Step], so that a test can change an order or its answer.
 	Step func(ctx context.Context, service string, payload []byte) ([]byte, error)
 }
 
@@ -78,6 +78,9 @@ func (m *Mover) persist(ctx context.Context, shards int, step func(shard.Survey)
 	yield := retryAfter
 	for said := ""; ctx.Err() == nil; {
 		s, errs := m.Survey(ctx, shards)
+		if n := slices.IndexFunc(s, func(t *shard.Table) bool { return t != nil && !t.Linked }); n >= 0 {
+			return fmt.Errorf("%s runs an earlier release: upgrade every replica of every shard, and run this again", m.name(n))
+		}
 		done, err := false, errors.Join(errs...)
 		if err == nil {
 			done, err = step(s)
@@ -128,7 +131,7 @@ func (m *Mover) Spread(ctx context.Context, shards int) error {
 }
 
 func (m *Mover) spread(ctx context.Context, shards int, carry func(shard.Move) (closed, copying time.Duration, _ error)) error {
-	batch, began := 1, time.Now() // one time for all its moves keeps the shards' tables short
+	batch, random := 1, rand.Uint32() // one number for all its moves keeps the shards' tables short
 	return m.persist(ctx, shards, func(s shard.Survey) (bool, error) {
 		if task, has := s.Emptied(); has {
 			return false, m.tellEmptied(ctx, s, task)
@@ -145,6 +148,9 @@ func (m *Mover) spread(ctx context.Context, shards int, carry func(shard.Move) (
 		if open != shard.Slots {
 			return false, fmt.Errorf("%d of %d slots are open; if a shard has been restored, run `keelwright shard repair`", open, shard.Slots)
 		}
+		if slot := s.Broken(); slot != shard.None {
+			return false, fmt.Errorf("the shards disagree on how slot %d was moved: run `keelwright shard repair`", slot)
+		}
 		if task, has := s.Tidy(); has { // only now, since a leftover may be all that remains of a slot without an owner
 			return false, m.carryOut(ctx, task)
 		}
@@ -153,7 +159,7 @@ func (m *Mover) spread(ctx context.Context, shards int, carry func(shard.Move) (
 			m.Report("%s has %d shards, with an equal share each", m.Service, len(s))
 			return true, nil
 		}
-		move.Generation = shard.Dated(move.Generation, began)
+		move.Generation = shard.Named(move.Generation, random)
 		closed, copying, err := carry(move)
 		if err != nil {
 			batch = max(batch/2, 1) // its pages may have been too much for the store
@@ -213,7 +219,7 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 			warned[task.Shard] = t.Tenure
 		}
 		task.Tenure, task.More = tenures[task.Shard].Tenure, task.Op == shard.Settle && shard.MayHideALoss(task.Generation)
-		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return shard.Later(task.Generation, e.Generation) }) {
+		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return e.Generation != task.Generation }) {
 			return false, m.empty(ctx, s, task)
 		}
 		if err := m.carryOut(ctx, task); err != nil || task.Op != shard.Settle {
@@ -229,37 +235,25 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 	})
 }
 
-// empty opens slots without their rows, but only at a shard whose records will say so. Their former owners
-// hear of it first, since until then only the slots' want of an owner keeps their receipts from confirming the rows.
+// empty opens slots without their rows. Their former owners hear of it first, since until then
+// only the slots' want of an owner keeps their receipts from confirming the rows.
 func (m *Mover) empty(ctx context.Context, s shard.Survey, task shard.Task) error {
 	if err := m.tellFormerOwners(ctx, s, task.Range, task.Shard); err != nil {
 		return err
 	}
-	return m.transact(ctx, func(ctx context.Context) error {
-		result, err := m.order(ctx, task.Shard, shard.Settle, task.Head, nil)
-		if err == nil && len(result) == 0 {
-			return m.tooOld(task.Shard, task.Range)
-		}
-		return err
-	})
+	return m.carryOut(ctx, task)
 }
 
-// keep tells a shard that another has lost some slots. Only a release that does not know that order turns it down.
+// keep tells a shard that another has lost some slots.
 func (m *Mover) keep(ctx context.Context, n int, head shard.Head) error {
 	_, err := m.commit(ctx, n, shard.Keep, head, nil)
-	if overtaken(err) {
-		return m.tooOld(n, head.Range)
-	}
 	return err
-}
-
-func (m *Mover) tooOld(n int, slots shard.Range) error {
-	return final{fmt.Errorf("%v have lost rows, and %s runs an earlier release, which can keep no record of that: upgrade every shard, and run this again", slots, m.name(n))}
 }
 
 // tellEmptied names slots that were opened without their rows. Their records say so until it has, so no failure hides them.
 func (m *Mover) tellEmptied(ctx context.Context, s shard.Survey, task shard.Task) error {
-	m.Report("DATA LOST: %s got %v after its backup was made, and now serves them without some or all of their rows and keys", m.name(task.Shard), task.Range)
+	m.Report("DATA LOST: %s got %v by a move that it has no record of, as when its backup is older, "+
+		"and now serves them without some or all of their rows and keys", m.name(task.Shard), task.Range)
 	if err := m.tellFormerOwners(ctx, s, task.Range, task.Shard); err != nil {
 		return err
 	}

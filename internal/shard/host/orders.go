@@ -30,7 +30,7 @@ func (s *Shard) Obey(ctx context.Context, w *heldWork, work api.Work, client str
 	}
 	o, err := shard.DecodeOrder(data)
 	if err != nil {
-		return nil, err
+		return nil, api.Declined(err.Error())
 	}
 	tx, err := slotsOf(work)
 	if err != nil {
@@ -109,9 +109,7 @@ func (s *Shard) change(ctx context.Context, tx shard.Tx, o shard.Order) (result 
 	case shard.Give, shard.Disown:
 		result, err = noteCopied(ctx, tx, o.Range, was, records)
 	case shard.Take:
-		result, err = checkCopy(ctx, tx, o)
-	case shard.Settle:
-		result = []byte{1} // by which the command knows that the records will say which slots were emptied
+		err = checkCopy(ctx, tx, o)
 	case shard.Drop:
 		var stale []uint64
 		for i := 0; i < len(records) && !o.Discard; i++ {
@@ -155,15 +153,14 @@ func noteCopied(ctx context.Context, tx shard.Tx, slots shard.Range, was, record
 	return digest.Encode(), nil
 }
 
-// checkCopy returns the target's digest, by which the command knows that it has compared them.
-func checkCopy(ctx context.Context, tx shard.Tx, o shard.Order) ([]byte, error) {
+func checkCopy(ctx context.Context, tx shard.Tx, o shard.Order) error {
 	digest, err := tx.Digest(ctx, o.Range)
 	if err != nil {
-		return nil, err
+		return err
 	} else if err := digest.Check(o.Data); err != nil {
-		return nil, api.Declined(err.Error())
+		return api.Declined(err.Error())
 	}
-	return digest.Encode(), nil
+	return nil
 }
 
 // checkEmpty catches a target that was made from a copy of the source, or that reads the source's own tables.

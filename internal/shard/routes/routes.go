@@ -76,7 +76,8 @@ var (
 
 // ReadTable asks a shard about its slots.
 func (rs *Routes) ReadTable(ctx context.Context, name string) (*shard.Table, error) {
-	reply, err := rs.Request(ctx, steps.Outgoing{Service: name, MaxWait: steps.Lease, Request: steps.Request{Kind: steps.Check, Slot: shard.Control}})
+	question := steps.Request{Kind: steps.Check, Slot: shard.Control, Data: []byte(shard.WithLinks)}
+	reply, err := rs.Request(ctx, steps.Outgoing{Service: name, MaxWait: steps.Lease, Request: question})
 	switch why := reply.Failure; {
 	case err != nil:
 		return nil, err

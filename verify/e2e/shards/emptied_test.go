@@ -44,17 +44,16 @@ func TestAFormerOwnerConfirmsOnlyWhatCannotHaveBeenLostWithItsHeir(t *testing.T)
 	b.wantError(await(moved), "cannot tell")
 }
 
-// A shard of 9d016a19 gives no result for a Settle.
-func TestARepairEmptiesNoSlotAtAShardThatWouldNotSaySo(t *testing.T) {
+// An order of 3970b333 has no version, and would leave no link.
+func TestAShardTakesNoOrderFromAnEarlierCommand(t *testing.T) {
 	b := newBank(t, newEmbedded).split(2)
 	b.moveOnce()
 	b.exchange(1, t.TempDir(), 1)
 	m := b.mover()
 	m.Step = func(ctx context.Context, name string, order []byte) ([]byte, error) {
-		_, err := keelwright.Step(ctx, name, order)
-		return nil, err
+		return keelwright.Step(ctx, name, order[3:])
 	}
-	b.wantError(m.Repair(b.ctx(), 2), "upgrade every shard")
+	b.wantError(m.Repair(b.ctx(), 2), shard.ErrOldCommand.Error())
 	if b.survey()[1].Entries[shard.Slots].Phase.Owned() {
 		t.Error("the slot is served without its rows")
 	}
@@ -84,18 +83,17 @@ func TestAClientFromBeforeShardsIsNotToldThatALostPartWasApplied(t *testing.T) {
 	})
 }
 
-// A shard of 9d016a19 gives no digest at the switch.
 func TestAMoveThatIsRefusedLeavesNoCopyToHoldUpAPause(t *testing.T) {
 	b := newBank(t, newEmbedded).split(2)
 	deposit, m := customerAt(shard.Slots)+"/only", b.mover()
 	b.deposit(b.dial("desk"), deposit)
 	m.Step = func(ctx context.Context, name string, order []byte) ([]byte, error) {
 		if must(shard.DecodeOrder(order)).Op == shard.Take {
-			return nil, nil
+			return nil, keelwright.Decline("the copy differs")
 		}
 		return keelwright.Step(ctx, name, order)
 	}
-	b.wantError(m.Spread(b.ctx(), 2), shard.ErrNoDigest.Error())
+	b.wantError(m.Spread(b.ctx(), 2), "the copy differs")
 	if task, untidy := b.survey().Tidy(); untidy {
 		t.Errorf("it has left %+v to be done", task)
 	}
@@ -110,7 +108,7 @@ func TestARepairKeepsTheFirstShardsBackupOfASlotThatAnEarlierReleaseMoved(t *tes
 	early := b.exchange(0, b.branches[0].(embeddedBranch).dir, 0)
 	old.Step = func(ctx context.Context, name string, data []byte) ([]byte, error) {
 		order := must(shard.DecodeOrder(data))
-		order.Generation = 2
+		order.Generation = shard.Named(2, 0)
 		return keelwright.Step(ctx, name, order.Encode())
 	}
 	check(old.Spread(b.ctx(), 2))

@@ -3,6 +3,8 @@
 // The records change by the product's own rules, in package shard. Around them are two tries with one idempotency key,
 // commands that may stall at any point while others run, a switch that each end applies in its own time, and one
 // restore of either shard from a backup. Paxos Commit is taken as given: a transaction has one outcome.
+//
+// [Pasts] is a coarser model, of three shards that are restored again and again.
 package shards
 
 import (
@@ -126,7 +128,9 @@ func (m Model) tries(s *state, n uint8, do step) {
 func (m Model) moving(s *state, i int, to uint8, do step) {
 	from, stage := 1-to, s.moves[i].stage
 	head := func(op shard.Op) shard.Head {
-		return shard.Head{Op: op, Move: uint64(i + 1), Position: uint64(max(stage, copyRows) - copyRows), Owner: uint16(to), Generation: s.stores[from].record.Generation + 1}
+		previous := s.stores[from].record.Generation
+		return shard.Head{Op: op, Move: uint64(i + 1), Position: uint64(max(stage, copyRows) - copyRows), Owner: uint16(to),
+			Tenure: m.self(s, to).Tenure, Previous: previous, Generation: shard.Named(previous+1, uint32(i))}
 	}
 	next := func(label string, change func(*state) bool) {
 		do(fmt.Sprintf("move %d to shard %d: %s", i, to, label), func(s *state) bool {
@@ -246,7 +250,7 @@ func (m Model) Explore() (r Result) {
 	var first state
 	first.stores[0].record = shard.Self{}.Initial()
 	r.Result = search.BreadthFirst(first, m.steps, func(s *state) string {
-		r.MovesBack = r.MovesBack || m.admits(s, 0) && s.stores[0].record.Generation == 3 && s.stores[0].rows != 0
+		r.MovesBack = r.MovesBack || m.admits(s, 0) && s.stores[0].record.Previous != 0 && s.stores[0].rows != 0
 		r.Repairs = r.Repairs || s.restored && m.admits(s, s.backupOf-1)
 		return m.violation(s)
 	})

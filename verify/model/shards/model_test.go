@@ -7,6 +7,7 @@ import (
 )
 
 var movesFlag = flag.Int("moves", 2, "how many moves there may be beside a restore, up to 3")
+var restoresFlag = flag.Int("restores", 3, "how many restores there may be from any past")
 
 func TestTheRulesKeepThePromises(t *testing.T) {
 	for _, m := range []Model{{Moves: 2}, {Moves: *movesFlag, Restore: true}} {
@@ -40,5 +41,20 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 				t.Errorf("want %q", c.want)
 			}
 		})
+	}
+}
+
+func TestAMoveThatOneEndHasLostIsSeenWhateverPastTheShardsComeFrom(t *testing.T) {
+	r := Pasts{Moves: 4, Restores: *restoresFlag}.Explore()
+	if t.Logf("%d states", r.States); r.Violation != "" {
+		t.Errorf("%s:\n%s", r.Violation, strings.Join(r.Trace, "\n"))
+	}
+	for _, broken := range []Pasts{
+		{Moves: 3, Restores: 3, SameNames: true},
+		{Moves: 4, Restores: 4, MoveBeforeRepair: true},
+	} {
+		if r := broken.Explore(); r.Violation != "Await confirms a part that the heir lacks" {
+			t.Errorf("%+v finds %q", broken, r.Violation)
+		}
 	}
 }
