@@ -20,10 +20,10 @@ type slowToGuard struct {
 	done chan struct{}
 }
 
-func (s slowToGuard) GuardRows(ctx context.Context) error {
+func (s slowToGuard) GuardRows(ctx context.Context, name string) error {
 	select {
 	case <-s.done:
-		return s.DB.GuardRows(ctx)
+		return s.DB.GuardRows(ctx, name)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -18,6 +18,9 @@ CREATE INDEX ON invoices (slot_of(customer));
 CREATE FUNCTION keelwright_slot(accounts) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT slot_of($1.customer)';
 CREATE FUNCTION keelwright_slot(invoices) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT slot_of($1.customer)';
 
+-- Every other table must be named here, and stays where it is. 'reports.*' would stand for a whole schema.
+CREATE FUNCTION keelwright_local_tables() RETURNS text[] LANGUAGE sql AS $$ SELECT ARRAY['schema_migrations'] $$;
+
 -- Rows are copied in the order of their keys, so an account arrives before its invoices.
 -- Each goes as its own text, since JSON would change some values. That needs the same order of columns in every shard.
 CREATE FUNCTION keelwright_read_slots(first int, last int) RETURNS TABLE (key text, data jsonb) LANGUAGE sql STABLE AS $$

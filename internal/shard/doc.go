@@ -28,5 +28,6 @@
 //	store.go       what a store must offer, page.go what is copied, and digest.go how that is checked
 //	table.go       what a shard tells others, and map.go what they make of it
 //	redirect.go    the answer to work that came to the wrong shard
+//	events.go      whose an event in the outbox is
 //	plan.go        which slots to move or mend next
 package shard

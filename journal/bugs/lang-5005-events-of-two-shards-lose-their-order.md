@@ -1,14 +1,17 @@
 # lang-5005. After a split, events with one topic and key are published out of order
 
-**Open.** The outside search of the clients found it.
+**Refused.** The outside search of the clients found it.
 
 **How it showed.** A service was split by customer, and its events had a vessel's name for their key. Of 100 that were committed one at a time, the first were published as 0, 1, 2, 3, 5, 7, 4, 6. It takes no fault.
 
 **Cause.** Each shard has its own table and relay, and an event's key need not belong to the slot of the work that adds it.
 
-**What we considered.** No fix was tried, for lack of time. To keep the order, the shards need a common sequence for each key, and each relay must wait for the others. That is a new protocol, in which one shard's outage stops every shard's events.
-`Add` could refuse a key of another slot. But it would also refuse keys that are in order, such as an invoice's number in a service that is split by customer.
+**Fix.** An event is a row of its key's slot. A trigger on `keelwright_outbox` shares that slot as the guard of a sharded table does, and refuses the event unless the shard serves it. So one shard at a time adds a key's events, and a move already waits until they are published.
+An event with no key has no order, and passes. So does one whose id has the tag of another service in the same database.
 
-The guides now say how to choose keys that keep their order. That is no fix.
+**What we considered.** A common sequence for each key is a new protocol, in which one shard's outage stops every shard's events. A check in `Add` would miss a move that is under way, and any program that inserts events by SQL.
 
-**Test.** `TestAKeysEventsKeepTheirOrderWhicheverSlotsAddThem` (`verify/e2e/shards`) is marked.
+**Test.** `TestAKeysEventsKeepTheirOrderWhicheverSlotsAddThem` (`verify/e2e/shards`), in each SQL store.
+
+**Cost.** A split service must key its events by the shard key, even if another key was in order, such as an invoice's number. An event with a key costs a hash and a locking read of its slot's record, inside its own statement. A service without shards has no trigger.
+If the outbox's table is first made at a shard that already has slots, its trigger follows within about two seconds, as for any new table.

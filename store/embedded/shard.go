@@ -110,7 +110,7 @@ func (db *DB) SwapSlots(ctx context.Context, slots shard.Range, old, record []by
 }
 
 // GuardRows is for [keelwright.Serve]. Every use of a row is checked already.
-func (db *DB) GuardRows(context.Context) error { return nil }
+func (db *DB) GuardRows(context.Context, string) error { return nil }
 
 // ShutOutReplicas is for [keelwright.Serve]. There are none, since only one process can open the store.
 func (db *DB) ShutOutReplicas(context.Context) error { return nil }

@@ -35,6 +35,7 @@ var (
 	_ shard.OpenStore = (*Store)(nil)
 	_ shard.Work      = (*work)(nil)
 	_ shard.Outbox    = (*slotTx)(nil)
+	_ shard.Tables    = (*slotTx)(nil)
 )
 
 var slotStatements = sqlwork.SlotStatements{

@@ -3,10 +3,9 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -22,89 +21,64 @@ func WithShardedTable(table, slotColumn string) Option {
 	return func(s *settings) { s.sharded = append(s.sharded, shardedTable{table, slotColumn}) }
 }
 
+// WithLocalTables declares tables whose rows belong to no slot and stay where they are, such as a migration tool's, a
+// copy of reference data, or another service's. No slot moves while the database has a table that is declared neither
+// by this nor by [WithShardedTable].
+func WithLocalTables(tables ...string) Option {
+	return func(s *settings) { s.local = append(s.local, tables...) }
+}
+
 type shardedTable struct{ name, slot string }
 
 var errNoTables = keelwright.Decline("its store was opened without mysql.WithShardedTable")
 
 func backquote(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
 
-// guardPrefix begins the names of the triggers. Their shared locks need not outlast the vote: see [slotTx.Drain].
-const guardPrefix = "keelwright_slot_guard_"
-
-// guardedRows are the versions of a row that each event has.
-var guardedRows = map[string][]string{"INSERT": {"NEW"}, "UPDATE": {"OLD", "NEW"}, "DELETE": {"OLD"}}
-
-// guard returns a trigger that shares a row's slot as the fence does, so that closing the slot waits for the writer.
-func (t shardedTable) guard(event string) (prefix, statement string) {
-	prefix = fmt.Sprintf("%s%.8x", guardPrefix, sha256.Sum256(fmt.Append(nil, t, event)))
-	// The rest of the name is random, since a table that a migration has renamed keeps its triggers.
-	statement = fmt.Sprintf("CREATE TRIGGER %s_%08x AFTER %s ON %s FOR EACH ROW BEGIN DECLARE found_phase INT;", prefix, rand.Uint32(), event, backquote(t.name))
-	for _, row := range guardedRows[event] {
-		statement += fmt.Sprintf(`
-	IF %[1]s IS NOT NULL THEN
-		SELECT COALESCE(MAX(ASCII(SUBSTRING(value, 2))), 0) INTO found_phase FROM keelwright_claim
-			WHERE k = CONCAT(X'%[2]x', UNHEX(LPAD(HEX(%[1]s + 0), 4, '0'))) LOCK IN SHARE MODE;
-		IF found_phase IN (%[3]d, %d) THEN
-			SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = %d, MESSAGE_TEXT = '%s';
-		ELSEIF found_phase <> %d THEN
-			SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = '%s';
-		END IF;
-	END IF;`, row+"."+backquote(t.slot), sqlwork.SlotPrefix, shard.Closed, shard.Drained, lockWaitTimeout, sqlwork.Moving, shard.Open, sqlwork.NotOurs)
-	}
-	return prefix, statement + " END"
-}
-
-// GuardRows is for [keelwright.Serve].
-func (s *Store) GuardRows(ctx context.Context) error {
-	if len(s.sharded) == 0 {
-		return shard.NothingToGuard{Decline: errNoTables}
-	}
-	ctx, cancel := s.watch.Bound(ctx)
-	defer cancel()
-	var missing error
+// FindRow is for [keelwright.Serve].
+func (s *Store) FindRow(ctx context.Context) (string, error) {
 	for _, table := range s.sharded {
-		if err := s.guardTable(ctx, table); isConflict(err) {
-			return sqlwork.ErrTableKept
-		} else if isLasting(err) {
-			declined := keelwright.Decline("it cannot add triggers to %s: %v", table.name, err)
-			if n := number(err); n != unknownTable && n != unknownColumn {
-				return declined
-			}
-			missing = shard.NothingToGuard{Decline: declined}
-		} else if err != nil {
-			return err
+		columns, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT column_name, '' FROM information_schema.columns
+			WHERE table_schema = DATABASE() AND table_name = ? AND (column_key = 'PRI' OR ordinal_position = 1)
+			ORDER BY ordinal_position`, table.name)
+		if err != nil {
+			return "", err
+		}
+		key := "CONCAT_WS(' ', ''"
+		for _, column := range columns {
+			key += ", CAST(" + backquote(string(column.Key)) + " AS BINARY)"
+		}
+		found, err := table.describe().FindRow(ctx, s.outcomes, "SUBSTRING("+key+"), 2)")
+		unmigrated := number(err) == unknownTable || number(err) == unknownColumn
+		if found != "" || err != nil && !unmigrated {
+			return found, err
 		}
 	}
-	if missing == nil {
-		s.ownsGuards.Store(true)
-	}
-	return missing
+	return "", nil
 }
 
-// isLasting reports whether an error says that a table, a column or a privilege is missing.
-func isLasting(err error) bool {
-	const needsSuper = 1419
-	n := number(err)
-	return n == tableDenied || n == unknownColumn || n == columnDenied || n == unknownTable || n == needsSuper
+func (t shardedTable) describe() sqlwork.Table {
+	return sqlwork.Table{Name: t.name, From: backquote(t.name) + " AS t", Slot: "t." + backquote(t.slot)}
 }
 
-// guardTable also replaces other users' triggers, the first time, since a trigger fails once its user has been dropped.
-func (s *Store) guardTable(ctx context.Context, table shardedTable) error {
-	has, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT trigger_name, IF(definer = CURRENT_USER(), '', definer) FROM information_schema.triggers
-		WHERE event_object_schema = DATABASE() AND event_object_table = ? AND trigger_name LIKE '`+guardPrefix+`%'`, table.name)
-	isReplaced := func(r shard.Row) bool { return len(r.Value) > 0 && !s.ownsGuards.Load() }
-	for event := range guardedRows {
-		prefix, statement := table.guard(event)
-		if err == nil && !slices.ContainsFunc(has, func(r shard.Row) bool { return strings.HasPrefix(string(r.Key), prefix) && !isReplaced(r) }) {
-			err = s.alter(ctx, statement) // which waits for every transaction that has used the table
-		}
+// CheckDeclared implements [shard.Tables].
+func (t *slotTx) CheckDeclared(ctx context.Context) error {
+	s := t.work.store
+	if len(s.sharded) == 0 {
+		return errNoTables
 	}
-	for _, r := range has {
-		if err == nil && isReplaced(r) {
-			err = s.alter(ctx, `DROP TRIGGER IF EXISTS `+backquote(string(r.Key)))
-		}
+	tables, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT table_name, IF(@@lower_case_table_names = 0, '', 'any case')
+		FROM information_schema.tables WHERE table_schema = DATABASE() AND LEFT(table_name, 11) <> 'keelwright_'
+		AND table_type IN ('BASE TABLE', 'SYSTEM VERSIONED') ORDER BY 1 LIMIT 1000000`)
+	declared := slices.Clone(s.local)
+	for _, table := range s.sharded {
+		declared = append(declared, table.name)
 	}
-	return err
+	undeclared := slices.DeleteFunc(tables, func(table shard.Row) bool {
+		return slices.ContainsFunc(declared, func(name string) bool {
+			return name == string(table.Key) || len(table.Value) > 0 && strings.EqualFold(name, string(table.Key))
+		})
+	})
+	return cmp.Or(err, sqlwork.RefuseUndeclared(undeclared, "mysql.WithShardedTable", "WithLocalTables"))
 }
 
 // referrersOf returns the foreign keys to a table from every database of the server. The server neither counts their actions nor runs triggers for them.
@@ -168,7 +142,9 @@ func (t *slotTx) Tables(ctx context.Context) (tables []sqlwork.Table, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		tables = append(tables, sqlwork.Table{Name: table.name, From: backquote(table.name) + " AS t", Slot: "t." + backquote(table.slot), Hash: hash, Referrers: referrers})
+		described := table.describe()
+		described.Hash, described.Referrers = hash, referrers
+		tables = append(tables, described)
 	}
 	return tables, nil
 }

@@ -19,6 +19,7 @@ var (
 	_ shard.OpenStore = (*Store)(nil)
 	_ shard.Work      = (*work)(nil)
 	_ shard.Outbox    = (*slotTx)(nil)
+	_ shard.Tables    = (*slotTx)(nil)
 )
 
 // PostgreSQL lets newcomers share a row ahead of a writer that waits, so a busy slot could never be closed under

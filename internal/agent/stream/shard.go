@@ -55,6 +55,14 @@ func (s *shardStore) IsUnused(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
+// FindRow implements [shard.OpenStore].
+func (s *shardStore) FindRow(ctx context.Context) (string, error) {
+	if open, ok := s.Store.(shard.OpenStore); ok {
+		return open.FindRow(ctx)
+	}
+	return "", nil
+}
+
 // SpareNeighbour implements [shard.SharedStore].
 func (s *shardStore) SpareNeighbour(service string) {
 	if shared, ok := s.Store.(shard.SharedStore); ok {

@@ -36,6 +36,12 @@ func (s *Shard) Obey(ctx context.Context, w *heldWork, work api.Work, client str
 	if err != nil {
 		return nil, err
 	}
+	// A table may be made at any time, so this is checked again at the switch.
+	if tables, has := tx.(shard.Tables); has && (o.Op == shard.Close || o.Op == shard.Give) {
+		if err := tables.CheckDeclared(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// A page may be longer than a step can carry, so the work keeps it from one piece to the next.
 	switch use := s.useOf(w); o.Op {
 	case shard.Close:

@@ -65,7 +65,8 @@ const guardWait = time.Second
 var errGuarding = errors.New("it is waiting for the transactions that use its tables, so that it can guard them")
 
 func (s *Shard) guardRows(wait time.Duration) error {
-	return s.guarding.attempt(s, s.store.GuardRows, wait, errGuarding)
+	guard := func(ctx context.Context) error { return s.store.GuardRows(ctx, s.name) }
+	return s.guarding.attempt(s, guard, wait, errGuarding)
 }
 
 // A lockingChange is one to a store's tables, which waits for the transactions that use them, while new ones wait behind it.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/shard"
 )
 
@@ -91,19 +92,33 @@ func (s *Shard) GuardIfNew(ctx context.Context) (err error) {
 			}
 			s.isNew = true
 		}
-		if err := s.store.InitSlots(ctx, s.name, s.initial.Initial().Encode()); err != nil {
+		// The first look leaves a store that was given by mistake unchanged. The second follows the last
+		// unguarded write.
+		if err := checkNoRows(ctx, store); err != nil {
 			return err
-		} else if err := s.store.GuardRows(ctx); !errors.As(err, new(shard.NothingToGuard)) {
+		} else if err := s.store.InitSlots(ctx, s.name, s.initial.Initial().Encode()); err != nil {
+			return err
+		} else if err := s.store.GuardRows(ctx, s.name); err != nil && !errors.As(err, new(shard.NothingToGuard)) {
 			return err
 		}
-		return nil
+		return checkNoRows(ctx, store)
 	}
 	for range newShardAttempts {
-		if err = attempt(); err == nil {
-			return nil
+		if err = attempt(); err == nil || errors.Is(err, api.ErrWrongStore) {
+			return err
 		}
 	}
 	return fmt.Errorf("the shard was not started, since it may be new, and could not refuse the other shards' rows: %v", err)
+}
+
+// checkNoRows fails for a row that was written before the shard's first start, and that no caller would ever find.
+func checkNoRows(ctx context.Context, store shard.OpenStore) error {
+	row, err := store.FindRow(ctx)
+	if row == "" {
+		return err
+	}
+	return fmt.Errorf("%w: a new shard starts only on empty tables, and this one has %s. "+
+		"Write any such row that you need at its key's owner, and truncate the table", api.ErrWrongStore, row)
 }
 
 // isSurelyOld does not wait long for the slots, since maintenance of their table may be waiting for a part that this shard holds.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -29,6 +30,32 @@ type Table struct {
 	// These are SQL. The hash is a number of 60 bits, from all of a row's values and the table's name, whatever the session's settings.
 	From, Slot, Hash string
 	Referrers        []Referrer
+}
+
+// FindRow is [shard.OpenStore.FindRow] for one table. The key is SQL for a text that tells its rows apart.
+func (t Table) FindRow(ctx context.Context, db Querier, key string) (string, error) {
+	query := fmt.Sprintf(`SELECT %s, '' FROM %s WHERE %s IS NOT NULL LIMIT 1`, key, t.From, t.Slot)
+	rows, err := ReadRows(ctx, db, query)
+	if len(rows) == 0 || err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("the row %.60q in the table %.64q", rows[0].Key, t.Name), nil
+}
+
+// RefuseUndeclared returns nil if there are no such tables. It tells how to declare one as sharded, and as local.
+func RefuseUndeclared(tables []shard.Row, sharded, local string) error {
+	const shown = 3 // since a reason is short
+	var names []string
+	for _, table := range tables[:min(len(tables), shown)] {
+		names = append(names, fmt.Sprintf("%.40s", table.Key))
+	}
+	if len(tables) == 0 {
+		return nil
+	} else if len(tables) > shown {
+		names = append(names, fmt.Sprint(len(tables)-shown, " more"))
+	}
+	return keelwright.Decline("declare each table as sharded (%s) or local (%s), "+
+		"or a move would leave its rows behind: %s", sharded, local, strings.Join(names, ", "))
 }
 
 // A Referrer is a table that has a foreign key to a [Table].

@@ -47,6 +47,7 @@ func (e embeddedBranch) rows() map[string]int {
 
 const postgresSchema = `
 CREATE TABLE deposits (name text PRIMARY KEY, slot int NOT NULL, n int NOT NULL);
+CREATE FUNCTION keelwright_local_tables() RETURNS text[] LANGUAGE sql AS $$SELECT ARRAY['notes']$$;
 CREATE FUNCTION keelwright_slot(deposits) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.slot';
 CREATE FUNCTION keelwright_read_slots(first int, last int) RETURNS TABLE (key text, data jsonb) LANGUAGE sql STABLE AS
 	'SELECT name, to_jsonb(d) FROM deposits d WHERE slot BETWEEN first AND last';
@@ -114,7 +115,9 @@ func (b sqlBranch) open() keelwright.Store {
 			return err
 		}
 		return req.SetResult(req.Payload)
-	}, append([]mysql.Option{mysql.WithSlotCopier(copier{}), mysql.WithShardedTable("deposits", "slot")}, b.extra...)...))
+	}, append([]mysql.Option{
+		mysql.WithSlotCopier(copier{}), mysql.WithShardedTable("deposits", "slot"), mysql.WithLocalTables("notes"),
+	}, b.extra...)...))
 	b.t.Cleanup(func() { check(store.Close()) })
 	return store
 }

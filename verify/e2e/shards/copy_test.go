@@ -20,7 +20,8 @@ import (
 func withTheExample(t *testing.T, more string) (b *bank, source, target *sql.DB) {
 	b = newBank(t, onServer(localdb.Postgres)).split(2)
 	for _, branch := range b.branches {
-		must(branch.(sqlBranch).db.Exec(`DROP FUNCTION keelwright_slot, keelwright_read_slots, keelwright_write_row, keelwright_delete_slots;` +
+		must(branch.(sqlBranch).db.Exec(`DROP FUNCTION keelwright_slot, keelwright_read_slots, keelwright_write_row,
+			keelwright_delete_slots, keelwright_local_tables; DROP TABLE deposits;` +
 			string(must(os.ReadFile("../../../examples/shards/schema.sql"))) + more))
 	}
 	return b, b.branches[0].(sqlBranch).db, b.branches[1].(sqlBranch).db
@@ -76,6 +77,7 @@ func TestPostgresValuesMoveUnchangedOrNotAtAll(t *testing.T) {
 
 func TestAMoveDeletesNothingFromATableThatIsNotSharded(t *testing.T) {
 	b, source, _ := withTheExample(t, `CREATE TABLE notes (customer text);
+		CREATE OR REPLACE FUNCTION keelwright_local_tables() RETURNS text[] LANGUAGE sql AS $$SELECT ARRAY['notes']$$;
 		CREATE RULE too AS ON DELETE TO accounts DO ALSO DELETE FROM notes WHERE customer = OLD.customer`)
 	must(source.Exec(`WITH a AS (INSERT INTO accounts VALUES ($1, 0)) INSERT INTO notes VALUES ($1)`, customerAt(shard.Slots)))
 	b.wantError(b.mover().Spread(b.ctx(), 2), "would remove 2 rows, and the sharded tables have 1")

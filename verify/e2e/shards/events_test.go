@@ -9,7 +9,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/outbox"
 )
@@ -18,7 +17,11 @@ import (
 func TestAKeysEventsKeepTheirOrderAcrossAMove(t *testing.T) {
 	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
 		b := newBank(t, onServer(kind)).split(2)
-		for i, addedWhile := range []shard.Phase{shard.Open, shard.Closed} {
+		phases := []shard.Phase{shard.Open}
+		if kind == localdb.Postgres { // in the others a slot closes only after its writers, and then takes no event
+			phases = append(phases, shard.Closed)
+		}
+		for i, addedWhile := range phases {
 			slot, published := shard.Slots-i, make(chan string, 16)
 			ctx, stop := context.WithCancel(b.ctx())
 			var relays sync.WaitGroup
@@ -27,7 +30,7 @@ func TestAKeysEventsKeepTheirOrderAcrossAMove(t *testing.T) {
 			var add, relay [2]func()
 			for n, text := range []string{"earlier", "later"} {
 				db := b.branches[n].(sqlBranch).db
-				events := must(outbox.Open(ctx, db))
+				events := must(outbox.OpenAs(ctx, db, service))
 				must(db.Exec(`DELETE FROM keelwright_outbox`))
 				add[n] = sync.OnceFunc(func() {
 					check(events.Add(ctx, db, outbox.Event{Topic: "deposits", Key: customerAt(slot), Payload: []byte(text)}))
@@ -68,44 +71,22 @@ func TestAKeysEventsKeepTheirOrderAcrossAMove(t *testing.T) {
 	})
 }
 
-// Two customers' events have a vessel for their key. The first shard's relay is down until the other's has nothing left to send.
+// Each shard has a relay of its own, so events with one key that two shards took could overtake each other.
 func TestAKeysEventsKeepTheirOrderWhicheverSlotsAddThem(t *testing.T) {
-	story := func(t *testing.T, laterShard int) {
-		b := newBank(t, onServer(localdb.Postgres)).split(2)
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b, ctx := newBank(t, onServer(kind)).split(2), t.Context()
+		add := func(n int, owner, key string) error {
+			db := b.branches[n].(sqlBranch).db
+			return must(outbox.OpenAs(ctx, db, owner)).Add(ctx, db, outbox.Event{Topic: "deposits", Key: key})
+		}
+		check(add(0, service, ""))
+		check(add(1, service, "")) // so its table is made after its start
 		b.moveOnce()
-		ctx, stop := context.WithCancel(b.ctx())
-		var relays sync.WaitGroup
-		defer relays.Wait()
-		defer stop()
-		var events [2]*outbox.Outbox
-		for n := range events {
-			events[n] = must(outbox.Open(ctx, b.branches[n].(sqlBranch).db))
+		for owner, key := range []string{customerAt(1), customerAt(shard.Slots)} {
+			check(add(owner, service, key))
+			b.wantError(add(1-owner, service, key), "the key of this event is not served at this shard")
+			check(add(1-owner, service, ""))
+			check(add(1-owner, "neighbour", key))
 		}
-		add := func(n int, text string) {
-			check(events[n].Add(ctx, b.branches[n].(sqlBranch).db, outbox.Event{Topic: "deposits", Key: "aurora", Payload: []byte(text)}))
-		}
-		add(0, "earlier")
-		add(laterShard, "later")
-		published := make(chan string, 16)
-		relay := func(n int) {
-			relays.Go(func() {
-				events[n].Relay(ctx, func(_ context.Context, e outbox.Event) error { published <- string(e.Payload); return nil })
-			})
-		}
-		relay(1)
-		b.eventually("the second shard's outbox is empty", func() bool {
-			var left int
-			check(b.branches[1].(sqlBranch).db.QueryRow(`SELECT count(*) FROM keelwright_outbox`).Scan(&left))
-			return left == 0
-		})
-		relay(0)
-		if first := <-published; first != "earlier" {
-			t.Errorf("the %s event came first", first)
-		}
-	}
-	t.Run("control", func(t *testing.T) { story(t, 0) })
-	t.Run("at two shards", func(t *testing.T) {
-		knownbug.Fails(t, "lang-5005")
-		story(t, 1)
 	})
 }

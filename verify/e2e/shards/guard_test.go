@@ -138,7 +138,7 @@ func TestNoSlotMovesWithoutAGuard(t *testing.T) {
 
 	idle := func(context.Context, mysql.Tx, keelwright.Request) error { return nil }
 	undeclared := must(mysql.Open(b.ctx(), onServer(localdb.MariaDB)(t).(sqlBranch).dsn, idle, mysql.WithSlotCopier(copier{})))
-	b.wantError(errors.Join(undeclared.GuardRows(b.ctx()), undeclared.Close()), "mysql.WithShardedTable")
+	b.wantError(errors.Join(undeclared.GuardRows(b.ctx(), service), undeclared.Close()), "mysql.WithShardedTable")
 }
 
 func TestTheFenceReadsItsOwnSlotWhateverTheConnectionsCollation(t *testing.T) {
@@ -222,7 +222,7 @@ func TestAShardThatMayNotAddItsGuardDoesNotWaitToLockTheTable(t *testing.T) {
 	store, writer := branch.open().(shard.Store), must(branch.db.Begin())
 	defer writer.Rollback()
 	must(writer.Exec(branch.insert(customerIn(false))))
-	if err := store.GuardRows(t.Context()); !strings.Contains(fmt.Sprint(err), "has TRIGGER") {
+	if err := store.GuardRows(t.Context(), service); !strings.Contains(fmt.Sprint(err), "has TRIGGER") {
 		t.Errorf("got %v, and want to be told of the grant", err)
 	}
 }
@@ -232,9 +232,9 @@ func TestThePostgresGuardFindsWhatTheStoreFindsOrIsNotAdded(t *testing.T) {
 	first := b.branches[0].(sqlBranch)
 	must(first.db.Exec(`CREATE FUNCTION public.helper(int) RETURNS int LANGUAGE sql AS 'SELECT $1';
 		CREATE OR REPLACE FUNCTION keelwright_slot(deposits) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN helper($1.slot); END'`))
-	b.wantError(b.stores[0].(shard.Store).GuardRows(b.ctx()), "helper(integer) does not exist")
+	b.wantError(b.stores[0].(shard.Store).GuardRows(b.ctx(), service), "helper(integer) does not exist")
 	first.dsn += ",public"
-	check(first.open().(shard.Store).GuardRows(b.ctx()))
+	check(first.open().(shard.Store).GuardRows(b.ctx(), service))
 	if _, err := first.db.Exec(first.insert(customerIn(false))); err != nil {
 		t.Error(err)
 	}

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/store/postgres"
 )
 
@@ -98,13 +98,23 @@ func TestANewShardRefusesOtherWritersFromItsStartOrDoesNotStart(t *testing.T) {
 	}
 }
 
-// The control is the test above.
-func TestADatabaseRefusesAWriteBeforeItsShardHasEverStarted(t *testing.T) {
-	t.Parallel()
-	branch := onServer(localdb.Postgres)(t).(sqlBranch)
-	knownbug.Fails(t, "lang-4005")
-	branch.open()
-	if _, err := branch.db.Exec(branch.insert(customerIn(false))); err == nil {
-		t.Error("what is to be a shard with no slot has confirmed a write")
-	}
+// Nothing can refuse a write before a database's first start as a shard, which is a limit. It is found at that start.
+func TestANewShardStartsOnlyOnEmptyTables(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(1)
+		newcomer, stray := b.newBranch(t).(sqlBranch), customerIn(false)+"/stray"
+		must(newcomer.db.Exec(newcomer.insert(stray)))
+		for range 2 {
+			_, err := keelwright.Start(b.ctx(), b.cluster.ServiceProfile(service+".shard-1"), newcomer.open())
+			b.wantError(err, `the row "`+stray+`" in the table "deposits"`)
+			if !errors.Is(err, keelwright.ErrWrongStore) {
+				t.Fatalf("Start gave %v", err)
+			}
+		}
+
+		must(newcomer.db.Exec(`DELETE FROM deposits`)) // which no guard is left to refuse
+		b.newBranch = func(*testing.T) branch { return newcomer }
+		b.add()
+		b.moveOnce()
+	})
 }
