@@ -104,7 +104,8 @@ func (c *Client) Lookup(ctx context.Context, id ID) (Outcome, error) {
 // told that it committed. If it has committed, Await also waits
 // until the given services of it have applied their parts, and returns the results that they keep: those
 // of [Client.Exec] and [Client.BeginWithResults]. Such a transaction has a value for every service, even if
-// it is empty. If one is gone, or a service no longer knows of its part, the error is an [UnappliedError] that matches [ErrExpired].
+// it is empty. If one is gone, or a service does not confirm its part, the error is an [UnappliedError],
+// which tells [ErrLost] from [ErrCannotTell].
 //
 // A service's name stands for all its shards that took part. That of a later shard, such as "billing.shard-1", stands for that one alone.
 func (c *Client) Await(ctx context.Context, id ID, services ...string) (Result, error) {

@@ -37,9 +37,12 @@ type RefusedError = api.RefusedError
 type UnknownError = api.UnknownError
 
 // An UnappliedError reports that the transaction with its ID has committed, but that its Services did not say in time
-// that they had applied their parts, or did not give their results. They will apply them, unless the error says that
-// a store has lost its part, so do not repeat the work. Err says why the wait ended: the context's error or
-// [ErrClosed]; or [ErrExpired] for a result or a record that is gone.
+// that they had applied their parts, or did not give their results. Do not repeat the work. It matches one of these:
+//
+//   - the context's error or [ErrClosed], if the wait was cut short. Wait again.
+//   - [ErrLost], if each of the Services has none of the changes. Make them again in those services alone.
+//   - [ErrCannotTell], if one of them may or may not have them. With [ErrExpired] too, its record may have expired.
+//   - [ErrExpired] alone, if they have applied their parts, and only a result is gone.
 //
 // It comes with the rest of the [Result], and matches none of [ErrAborted], [ErrRefused] and [ErrInvalid]. It matches
 // [ErrUnknown] only if the call had a [Key].
@@ -77,6 +80,9 @@ var (
 	ErrClosed = api.ErrClosed
 	// ErrExpired means that the acceptors no longer keep the transaction's outcome.
 	ErrExpired = api.ErrExpired
+	// ErrCannotTell means that a transaction has committed, and that a service may or may not still have its changes,
+	// as after the retention, or a restore across a move of slots. Look at its data before you make them again.
+	ErrCannotTell = api.ErrCannotTell
 )
 
 // ErrKeyReused means that [Client.Exec] has applied nothing, because its [Key] has committed with other services or payloads.
@@ -109,6 +115,7 @@ var (
 	// ErrLost is Commit's answer for a part that the store voted for and no longer has, as after
 	// a restore from a backup or a failover to an asynchronous standby. The other services have
 	// applied theirs, so this service's data must be repaired by hand. It stops with [ErrWrongStore].
+	// An [UnappliedError] matches it if its services have none of the transaction's changes.
 	ErrLost = api.ErrLost
 )
 

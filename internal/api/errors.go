@@ -15,6 +15,7 @@ var (
 	ErrRefused    = errors.New("transaction refused")
 	ErrUnknown    = errors.New("outcome unknown")
 	ErrExpired    = errors.New("its outcome is no longer kept")
+	ErrCannotTell = errors.New("nobody can tell whether its changes were kept")
 	ErrEscaped    = errors.New("a call may have been run outside its transaction")
 	ErrKeyReused  = errors.New("the key has committed with another request")
 	ErrWrongStore = errors.New("this is not the service's store")

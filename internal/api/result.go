@@ -18,15 +18,11 @@ type Result struct {
 	Repeated bool
 }
 
-// An UnappliedError reports that a transaction has committed, but that some of its services did not
-// say in time that they had applied their parts, or did not give their results. They will apply them,
-// unless the error says that a store has lost its part, so do not repeat the work.
-// It comes with the rest of the [Result], and matches none of [ErrAborted],
-// [ErrRefused] and [ErrInvalid]. It matches [ErrUnknown] only if the call had a [Key].
+// An UnappliedError is described at the root package's.
 type UnappliedError struct {
 	ID       ID
 	Services []string
-	Err      error // why the wait ended: the context's error or [ErrClosed]; or [ErrExpired] for a result or a record that is gone
+	Err      error // why the wait ended
 
 	keyed bool
 }

@@ -53,7 +53,7 @@ func (c *Client) conclude(ctx context.Context, done commit, readYourWrites bool)
 			}
 		}
 	}
-	err := unapplied(done.Result, got, true)
+	err := c.unapplied(ctx, done.Result, got, true)
 	nameByService(done.Values, done.services)
 	return done.Result, err
 }
@@ -102,7 +102,7 @@ func (c *Client) awaitExpired(ctx context.Context, id api.ID, questions []Questi
 }
 
 // unapplied returns the error for what a commit's services have not given. If each result is owed, a missing one is an error.
-func unapplied(r api.Result, got Answers, owed bool) error {
+func (c *Client) unapplied(ctx context.Context, r api.Result, got Answers, owed bool) error {
 	switch {
 	case len(got.Silent) == 0 && owed && len(got.NoResult) > 0:
 		return &api.UnappliedError{ID: r.ID, Services: got.NoResult, Err: api.ErrExpired}
@@ -113,7 +113,7 @@ func unapplied(r api.Result, got Answers, owed bool) error {
 	case got.Err == nil:
 		got.Err = textOf(got.Failure)
 	}
-	return &api.UnappliedError{ID: r.ID, Services: got.Silent, Err: got.Err}
+	return &api.UnappliedError{ID: r.ID, Services: got.Silent, Err: c.classify(ctx, r.ID, got.Silent, got.Err)}
 }
 
 // textOf returns a failure's text alone, so that it matches no other error.

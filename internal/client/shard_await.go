@@ -45,7 +45,7 @@ func (c *Client) askAllShards(ctx context.Context, r api.Result, questions []Que
 		got.Silent, got.NoResult = append(got.Silent, all.Silent...), append(got.NoResult, all.NoResult...)
 		got.Err, got.Failure = cmp.Or(got.Err, all.Err), cmp.Or(all.Failure, got.Failure)
 	}
-	return unapplied(r, got, owed)
+	return c.unapplied(ctx, r, got, owed)
 }
 
 // checkHeirs takes back a shard's confirmation of its part, unless every slot that it has given away has an owner.
@@ -114,7 +114,7 @@ func (c *Client) laterShardWithPart(ctx context.Context, id api.ID, service stri
 			return "", got.Err
 		case got.Failure == nil:
 			return name, nil
-		case got.Failure.Cause != protocol.Failed && got.Failure.Cause != protocol.Stale: // those say that it has no record
+		case !steps.LacksReceipt(got.Failure) && got.Failure.Cause != protocol.Stale: // those say that it has no record
 			return "", textOf(got.Failure)
 		}
 	}

@@ -90,6 +90,12 @@ func MarkRequest(ctx context.Context) context.Context {
 	return withPlace(ctx, place{runs: new(runs)})
 }
 
+// IsRequest reports whether a context is an ordinary request's own, and has not been marked as outside since.
+func IsRequest(ctx context.Context) bool {
+	p := placeOf(ctx)
+	return p.runs != nil && p.given == nil
+}
+
 // MarkPrepare marks the context of a store's own handler.
 func MarkPrepare(ctx context.Context) context.Context {
 	return withPlace(ctx, place{refuse: func() error { return errInPrepare }, mayRead: true})

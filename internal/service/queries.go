@@ -146,15 +146,15 @@ func (h *Host) answerApplied(q *steps.Query) {
 		return
 	case errors.Is(err, api.ErrLost):
 		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
-			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or it had none in this transaction"}}
+			Reason: steps.NoRecord + ": it has lost it, as in a restore from a backup, or it had none in this transaction"}}
 	case errors.Is(err, api.ErrForgotten):
 		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Stale, Service: q.Part.Service,
-			Reason: "its store has no record of the part: it has lost it, as in a restore from a backup, or the retention has passed, or it had none in this transaction"}}
+			Reason: steps.NoRecord + ": it has lost it, as in a restore from a backup, or the retention has passed, or it had none in this transaction"}}
 	case err != nil:
 		return
 	}
 	if reply.Failure != nil && h.IsShard() { // a move carries a part's rows, and leaves its receipt behind
-		reply.Failure.Reason = "its store has no record of the part, as after a restore or the retention, or if it had none. " +
+		reply.Failure.Reason = steps.NoRecord + ", as after a restore or the retention, or if it had none. " +
 			"It cannot tell whether a move had taken the changes to another shard, so look at the key's owner before you make them again"
 	}
 	reply.Sharded = h.p.sharding.IsFirst()

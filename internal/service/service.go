@@ -38,6 +38,9 @@ func Start(ctx context.Context, s *setup.Setup, cfg ParticipantConfig) (*Service
 	return &Service{participant: p, host: p.Host(), ledger: ledger}, nil
 }
 
+// IsShard reports whether the service has other shards, or may have.
+func (s *Service) IsShard() bool { return s.host.IsShard() }
+
 // AwaitGuard comes before a statement outside any transaction. It waits until a new shard has guarded its tables.
 func (s *Service) AwaitGuard(ctx context.Context) error {
 	return s.participant.sharding.AwaitGuard(ctx)

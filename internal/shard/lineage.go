@@ -100,7 +100,8 @@ func Orphaned(giver int, entry func(shard int) *Entry) (heir int, _ bool) {
 		case got == nil:
 			return 0, false
 		case !got.follows(*given):
-			return int(given.Owner), got.Phase != Receiving || given.Phase != Leftover // or it has yet to apply the switch
+			switching := got.Phase == Receiving && given.Phase == Leftover
+			return int(given.Owner), !switching
 		case !Later(got.Generation, given.Generation):
 			return 0, false
 		}

@@ -59,7 +59,8 @@ func TestTheFormatsBeforeLinksAreStillReadAndWritten(t *testing.T) {
 	if got.Linked || got.Entries[Slots] != (Self{Tenure: 4}).Entry(r) || !bytes.Equal(got.Encode(), bytesOf(table)) {
 		t.Errorf("the table ends with %+v, and is written as %x", got.Entries[Slots], got.Encode())
 	}
-	if _, err := DecodeOrder(Order{Head: Head{Op: Give, Range: Range{1, 1}}}.Encode()[len(orderVersion):]); err != ErrOldCommand {
+	order := Order{Head: Head{Op: Give, Range: Range{1, 1}}}.Encode()
+	if _, err := DecodeOrder(order[len(orderVersion):]); err != ErrOldCommand {
 		t.Errorf("an order with no version gave %v", err)
 	}
 }

@@ -1,6 +1,8 @@
 package steps
 
 import (
+	"strings"
+
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
 )
@@ -90,4 +92,13 @@ type Record struct {
 	Whole    int               // so many of them, the first, keep their own results
 	Values   map[string][]byte // only if none is whole
 	Request  []byte            // only if some are: the digest of their operations, which 9d016a19 did not keep
+}
+
+// NoRecord begins the reason of a service that does not confirm a part. The cause is Failed if it would still have had
+// the receipt, and Stale if it may have dropped that.
+const NoRecord = "its store has no record of the part"
+
+// LacksReceipt reports whether a failure is the first of those.
+func LacksReceipt(why *protocol.Why) bool {
+	return why != nil && why.Cause == protocol.Failed && strings.HasPrefix(why.Reason, NoRecord)
 }

@@ -25,6 +25,9 @@ var shardBugs = []bug{
 	{"moves-before-repair", "A slot moves to a shard whose record of a lost move has not been looked at.", []edit{
 		{shard, "return anyStranded(entries, -1) || slices", "return slices"},
 	}},
+	{"moved-commit-called-lost", "Await calls a commit lost whose shard has forgotten it, and the move that took it.", []edit{
+		{client, "return survey.RemembersEveryMove()", "return true"},
+	}},
 	{"gives-way-unmarked", "A shard that gives a slot up to an abandoned past goes on confirming its rows.", []edit{
 		{shard, "s.Restores > 1", "false"},
 	}},

@@ -79,7 +79,8 @@ func (m *Mover) persist(ctx context.Context, shards int, step func(shard.Survey)
 	for said := ""; ctx.Err() == nil; {
 		s, errs := m.Survey(ctx, shards)
 		if n := slices.IndexFunc(s, func(t *shard.Table) bool { return t != nil && !t.Linked }); n >= 0 {
-			return fmt.Errorf("%s runs an earlier release: upgrade every replica of every shard, and run this again", m.name(n))
+			return fmt.Errorf("%s runs an earlier release: upgrade every replica of every shard, and run this again",
+				m.name(n))
 		}
 		done, err := false, errors.Join(errs...)
 		if err == nil {
@@ -219,7 +220,8 @@ func (m *Mover) Repair(ctx context.Context, shards int) error {
 			warned[task.Shard] = t.Tenure
 		}
 		task.Tenure, task.More = tenures[task.Shard].Tenure, task.Op == shard.Settle && shard.MayHideALoss(task.Generation)
-		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, func(e shard.Entry) bool { return e.Generation != task.Generation }) {
+		missed := func(e shard.Entry) bool { return e.Generation != task.Generation }
+		if task.Op == shard.Settle && int(task.Owner) == task.Shard && s[task.Shard].Any(task.Range, missed) {
 			return false, m.empty(ctx, s, task)
 		}
 		if err := m.carryOut(ctx, task); err != nil || task.Op != shard.Settle {

@@ -61,4 +61,6 @@ def answer(result: keelwright.Result) -> dict[str, Any]:
 
 def failure(error: keelwright.KeelwrightError) -> dict[str, Any]:
     fields = {"kind": KINDS[type(error)], "message": str(error), "cause": error.cause, "service": error.service, "reason": error.reason, "tx": error.tx}
-    return {"error": fields, **(answer(error.result) if isinstance(error, keelwright.UnappliedError) else {})}
+    if isinstance(error, keelwright.UnappliedError):
+        return {"error": {**fields, "lost": error.lost, "cannotTell": error.cannot_tell}, **answer(error.result)}
+    return {"error": fields}

@@ -54,6 +54,10 @@ export class UnknownOutcomeError extends KeelwrightError {
 /** The transaction has committed, but some services did not confirm that, or give their results, in time. */
 export class UnappliedError extends KeelwrightError {
   services: string[] = [];
+  /** Each of those services has none of the changes, as after a restore. Make them again in those alone. */
+  lost = false;
+  /** One of them may or may not have the changes. Look at its data before you make them again. */
+  cannotTell = false;
   /** What is known of the result. */
   result!: Result;
 }
@@ -86,7 +90,9 @@ export function errorOf(wire: WireError, options?: ErrorOptions): KeelwrightErro
     case "invalid":
       return new InvalidError(wire);
     case "unapplied":
-      return Object.assign(new UnappliedError(wire), { services: wire.services ?? [] });
+      return Object.assign(new UnappliedError(wire), {
+        services: wire.services ?? [], lost: wire.lost ?? false, cannotTell: wire.cannotTell ?? false,
+      });
     case "call":
       return new CallError(wire, options);
     case "ended":

@@ -8,7 +8,7 @@ import { Handle } from "./handle.js";
 import { deliver, type Raw, respond, type Route } from "./join.js";
 import { Link } from "./link.js";
 import type { Pool } from "./pg.js";
-import { checkMayBegin, outside, Scope } from "./scope.js";
+import { checkMayBegin, outside, poolsOfShards, Scope } from "./scope.js";
 import { type Bytes, decode, encode, type Message, protocolVersion, type Request, type Trace, traceOf } from "./wire.js";
 
 const reconnectPauseMs = 50;
@@ -213,6 +213,7 @@ export class Keelwright {
         const { pool } = this.#options;
         const connections = pool && Math.min(pool.options.max, 1 << 20); // which may be Infinity
         link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(pool), connections });
+        if (pool && link.hello.shard) poolsOfShards.add(pool);
         if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
         if (!this.#closing) this.#ready = link;
         this.#lost = Infinity;

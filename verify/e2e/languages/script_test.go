@@ -20,13 +20,14 @@ type action struct {
 
 // An order is the body of POST /client.
 type order struct {
-	Op             string `json:"op"`
-	Ops            []op   `json:"ops,omitempty"`
-	Script         string `json:"script,omitempty"`
-	Key            *key   `json:"key,omitempty"`
-	ReadYourWrites bool   `json:"readYourWrites,omitempty"`
-	TimeoutMs      int    `json:"timeoutMs"`
-	Tx             string `json:"tx,omitempty"`
+	Op             string   `json:"op"`
+	Ops            []op     `json:"ops,omitempty"`
+	Script         string   `json:"script,omitempty"`
+	Key            *key     `json:"key,omitempty"`
+	ReadYourWrites bool     `json:"readYourWrites,omitempty"`
+	TimeoutMs      int      `json:"timeoutMs"`
+	Tx             string   `json:"tx,omitempty"`
+	Services       []string `json:"services,omitempty"`
 }
 
 type op struct {
@@ -53,6 +54,9 @@ type failure struct {
 	Kind    string `json:"kind"`
 	Message string `json:"message,omitempty"`
 	Tx      string `json:"tx,omitempty"`
+
+	Lost       bool `json:"lost,omitempty"`
+	CannotTell bool `json:"cannotTell,omitempty"`
 }
 
 // noAnswer is the kind that the test records for a client that was down, or was killed before it answered.

@@ -2,6 +2,7 @@ package languages
 
 import (
 	"fmt"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
@@ -81,6 +82,11 @@ func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
 	}
 	addAll("after")
 
+	for i, language := range languages[1:] {
+		w.checkPlainCall(language, keys[1])
+		w.checkAwait(language, languages[1+(i+1)%3], keys[0])
+	}
+
 	w.settle()
 	for _, name := range w.services() {
 		_, n := shard.Split(name)
@@ -88,6 +94,42 @@ func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
 		w.check(w.db.QueryRow(fmt.Sprintf(`SELECT coalesce(string_agg(k || ' ' || n, ', '), '') FROM %s.counts`, schemaOf(name))).Scan(&got))
 		if want := fmt.Sprint(keys[n], " ", 2*added); got != want {
 			t.Errorf("%s has the rows %q, and should have %q", name, got, want)
+		}
+	}
+}
+
+// checkPlainCall reads a key of the second shard at the first, by a request with no ticket.
+func (w *world) checkPlainCall(language, key string) {
+	post := func(a action) (int, string) {
+		url, script := w.url(language, "/script"), encode([]action{a})
+		status, reply, _ := send(w.Context(), freshConnections, http.MethodPost, url, script)
+		return status, reply
+	}
+	if status, _ := post(action{Do: "echo", Text: key}); status != http.StatusOK {
+		w.Errorf("%s answered a plain request that makes no statement with status %d", language, status)
+	}
+	status, reply := post(action{Do: "value", Text: `SELECT count(*)::text FROM counts WHERE k = '` + key + `'`})
+	if status != http.StatusInternalServerError {
+		w.Errorf("%s answered a plain read of another shard's row with status %d and %q", language, status, reply)
+	}
+}
+
+// checkAwait commits at a language's service. Another that had no part looks like one that has lost it.
+func (w *world) checkAwait(language, bystander, key string) {
+	var tx string
+	w.eventually(language+" commits", func() bool {
+		a := w.ask(language, order{Op: "commit", Ops: []op{{language + "#" + key, encode([]action{{Do: "idle"}})}}})
+		tx = a.Tx
+		return a.Error.Kind == ""
+	})
+	for service, want := range map[string]failure{
+		language:  {},
+		bystander: {Kind: "unapplied", Lost: true},
+		"nobody":  {Kind: "unapplied", CannotTell: true},
+	} {
+		got := w.ask(language, order{Op: "await", Tx: tx, Services: []string{service}}).Error
+		if got.Kind != want.Kind || got.Lost != want.Lost || got.CannotTell != want.CannotTell {
+			w.Errorf("%s awaited %s and got %+v", language, service, got)
 		}
 	}
 }

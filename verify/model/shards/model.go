@@ -129,8 +129,9 @@ func (m Model) moving(s *state, i int, to uint8, do step) {
 	from, stage := 1-to, s.moves[i].stage
 	head := func(op shard.Op) shard.Head {
 		previous := s.stores[from].record.Generation
-		return shard.Head{Op: op, Move: uint64(i + 1), Position: uint64(max(stage, copyRows) - copyRows), Owner: uint16(to),
-			Tenure: m.self(s, to).Tenure, Previous: previous, Generation: shard.Named(previous+1, uint32(i))}
+		return shard.Head{Op: op, Move: uint64(i + 1), Position: uint64(max(stage, copyRows) - copyRows),
+			Owner: uint16(to), Tenure: m.self(s, to).Tenure,
+			Previous: previous, Generation: shard.Named(previous+1, uint32(i))}
 	}
 	next := func(label string, change func(*state) bool) {
 		do(fmt.Sprintf("move %d to shard %d: %s", i, to, label), func(s *state) bool {

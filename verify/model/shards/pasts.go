@@ -8,7 +8,8 @@ import (
 )
 
 // Pasts is a model of one slot and three shards, any of which may be restored to any state that it has ever had. Each
-// restore may be into a new cluster, so none raises a move's count. A move is one step, and so is each order of a repair.
+// restore may be into a new cluster, so none raises a move's count. A move is one step, and so is each order of a
+// repair.
 type Pasts struct {
 	Moves, Restores int // at most 4 moves
 

@@ -47,6 +47,10 @@ class UnappliedError(KeelwrightError):
 
     services: list[str]
     result: Result
+    lost: bool = False
+    """Each of those services has none of the changes, as after a restore. Make them again in those alone."""
+    cannot_tell: bool = False
+    """One of them may or may not have the changes. Look at its data before you make them again."""
 
 
 class CallError(KeelwrightError):
@@ -95,6 +99,7 @@ def error_of(reply: Message) -> KeelwrightError:
         error.expired, error.key_reused = wire.get("expired", False), wire.get("keyReused", False)
     elif isinstance(error, UnappliedError):
         error.services, error.result = wire.get("services", []), result_of(reply)
+        error.lost, error.cannot_tell = wire.get("lost", False), wire.get("cannotTell", False)
     return error
 
 

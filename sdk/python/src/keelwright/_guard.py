@@ -6,18 +6,28 @@ such as an ORM's own. A connection of the lent pool also refuses code that is no
 
 import functools
 import inspect
-from typing import Any
+from typing import TYPE_CHECKING, Any
 from weakref import WeakKeyDictionary
 
 import psycopg
 
-from ._ordinary import outside, refuse_unless_ordinary
+from ._ordinary import outside, refuse_at_shard, refuse_unless_ordinary
 from ._scope import Ordinary, refuse_in_transaction
+
+if TYPE_CHECKING:
+    from ._agent import Agent
 
 NO_HANDLE = "this statement has no handle", "take its connection from db.connection(tx) or db.engine(tx)"
 
 taken: WeakKeyDictionary[Any, Ordinary | None] = WeakKeyDictionary()
 """The connections that are out of a lent pool, each with the handler whose handle took it, if any. The pool's own callbacks have the others."""
+
+_borrowers: "WeakKeyDictionary[Any, Agent]" = WeakKeyDictionary()
+
+
+def note_taken(kw: "Agent", conn: Any) -> None:
+    """Notes that a connection has come out of the pool that is lent to an agent."""
+    taken[conn], _borrowers[conn] = None, kw
 
 
 def _refusing(wait: Any) -> Any:
@@ -25,6 +35,8 @@ def _refusing(wait: Any) -> Any:
     def checked(conn: Any, *args: Any, **options: Any) -> Any:
         if conn in taken:
             refuse_unless_ordinary(*NO_HANDLE, taken.get(conn))
+            if (kw := _borrowers.get(conn)) and kw._is_shard:
+                refuse_at_shard()
         else:
             refuse_in_transaction(*NO_HANDLE)
         return wait(conn, *args, **options)

@@ -99,3 +99,14 @@ def refuse_unless_ordinary(what: str, remedy: str, handler: Ordinary | None = No
         f"{what}, and its code is in no request that Keelwright's middleware is serving, so it may be meant for a transaction, and was refused: "
         f"{remedy}, or use keelwright.outside() for work that belongs to no transaction"
     )
+
+
+def refuse_at_shard() -> None:
+    """Refuses a statement of a request with no ticket. It has no key, so its rows may be another shard's."""
+    caller = _ordinary.get()
+    if not (caller and caller.outside):
+        raise UsageError(
+            "this database is one shard of its service, and this request has no key to show that its rows are here, "
+            "so nothing was done: have the caller make it inside run, with by(); "
+            "for a local table, or this shard's rows alone, use keelwright.outside()"
+        )

@@ -15,7 +15,7 @@ from ._agent import Agent
 from ._database import UNLIMITED, BaseDatabase
 from ._either import blocking, entered, settled
 from ._errors import UsageError
-from ._guard import NO_HANDLE, taken
+from ._guard import NO_HANDLE, note_taken, taken
 from ._guest import Guest, open_guest
 from ._ordinary import within
 from ._scope import Handle, Scope, current, refuse_in_transaction
@@ -36,7 +36,7 @@ class Database(BaseDatabase):
     def __init__(self, kw: Agent, engine: Engine) -> None:
         self._engine = _checked(engine, is_async=False)
         super().__init__(kw, partial(_checkout, engine), _size_of(engine.pool), is_async=False)
-        _watch(engine)
+        _watch(kw, engine)
 
     def engine(self, tx: Handle) -> Engine:
         """Returns the engine, in the handle's transaction if it has one, as in Session(db.engine(tx))."""
@@ -52,7 +52,7 @@ class AsyncDatabase(BaseDatabase):
         _checked(getattr(engine, "sync_engine", None), is_async=True)
         self._engine = engine
         super().__init__(kw, partial(_checkout, engine), _size_of(engine.pool), is_async=True)
-        _watch(engine.sync_engine)
+        _watch(kw, engine.sync_engine)
 
     def engine(self, tx: Handle) -> "AsyncEngine":
         if not (scope := self._scope_of(tx, _USAGE)):
@@ -61,16 +61,20 @@ class AsyncDatabase(BaseDatabase):
         return type(self._engine)(_connecting_by(self._engine.sync_engine, scope, connect))
 
 
-def _watch(engine: Engine) -> None:
+def _watch(kw: Agent, engine: Engine) -> None:
     """Notes which connections are out of an engine's pool. A pool that dispose makes has the same listeners."""
-    event.listen(engine, "checkout", _note_taken)
+    event.listen(engine, "checkout", _NoteTaken(kw))
     event.listen(engine, "reset", lambda conn, _record, _state: taken.pop(engine.dialect.get_driver_connection(conn), None), insert=True)
     if isinstance(engine.pool, NullPool):
         _connecting.watch(engine)
 
 
-def _note_taken(_conn: object, record: Any, _proxy: object) -> None:
-    taken[record.driver_connection] = None
+class _NoteTaken:
+    def __init__(self, kw: Agent) -> None:
+        self._kw = kw
+
+    def __call__(self, _conn: object, record: Any, _proxy: object) -> None:
+        note_taken(self._kw, record.driver_connection)
 
 
 class _HandlersPool:
@@ -106,7 +110,7 @@ def _connecting_by(engine: Engine, scope: Scope, connect: Callable[[], Any]) -> 
         for listener in engine.pool.dispatch.connect:
             if not _is_sqlalchemys(listener) and listener is not _connecting.note_chosen:
                 event.listen(guests, "connect", listener)
-    if checkouts := [listener for listener in engine.pool.dispatch.checkout if listener is not _note_taken]:
+    if checkouts := [listener for listener in engine.pool.dispatch.checkout if not isinstance(listener, _NoteTaken)]:
         for name, listeners in ("checkout", checkouts), ("checkin", list(engine.pool.dispatch.checkin)):
             for listener in listeners:
                 event.listen(guests, name, listener)

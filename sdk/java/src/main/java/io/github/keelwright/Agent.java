@@ -25,6 +25,9 @@ final class Agent {
 
   volatile EarlyHooks hooks = new EarlyHooks(hook -> false);
 
+  /** Whether its database is one shard of a service. */
+  volatile boolean isShard;
+
   private final Path socket;
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final Thread connector = Keelwright.daemon("connector", this::stayConnected);
@@ -82,7 +85,9 @@ final class Agent {
     whyAbsent = "it is running, but has not reached its cluster";
     next.ask(next.hello()); // it may take long, so the lock is not held
     synchronized (serving) {
-      services = Link.strings(next.ask(next.hello()).path("services"));
+      var hello = next.ask(next.hello());
+      services = Link.strings(hello.path("services"));
+      isShard = hello.path("shard").asBoolean();
       if (!handlers.isEmpty()) {
         next.ask(serveRequest());
       }

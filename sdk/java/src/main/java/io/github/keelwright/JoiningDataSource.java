@@ -65,6 +65,7 @@ final class JoiningDataSource implements DataSource {
   public Connection getConnection() throws SQLException {
     Scope scope = GuardedConnection.scopeOrOutside();
     if (scope == null) {
+      checkNotRequestAtShard();
       return new OutsideConnection(plain.getConnection()).wrapper;
     } else if (scope.agent != agent) {
       throw GuardedConnection.refuse(scope, "this data source is of another Keelwright than the current transaction");
@@ -77,7 +78,17 @@ final class JoiningDataSource implements DataSource {
     if (GuardedConnection.scopeOrOutside() != null) {
       throw GuardedConnection.refuse(null, "a Keelwright transaction has one connection, as the pool's own user: use SET LOCAL ROLE");
     }
+    checkNotRequestAtShard();
     return new OutsideConnection(plain.getConnection(user, password)).wrapper;
+  }
+
+  /** A request with no ticket has no key, so its rows may be another shard's. */
+  private void checkNotRequestAtShard() throws SQLException {
+    if (agent.isShard && Place.CURRENT.get() instanceof Outside outside && outside.isRequest) {
+      throw GuardedConnection.refuse(null, "nothing was done, since this database is one shard of its service, "
+          + "and this request has no key to show that its rows are here: have the caller make it inside run, "
+          + "with Keelwright.by; for a local table, or this shard's rows alone, use Scope.outside");
+    }
   }
 
   @Override

@@ -40,7 +40,7 @@ public abstract sealed class KeelwrightException extends RuntimeException
       case "aborted" -> new AbortedException(message, tx, cause, service, reason, error.path("unanswered").textValue());
       case "refused" -> new RefusedException(message, cause, service, Duration.ofMillis(error.path("retryAfterMs").asLong()));
       case "invalid", "protocol" -> new InvalidException(message);
-      case "unapplied" -> new UnappliedException(message, Result.of(reply), Link.strings(error.path("services")), expired);
+      case "unapplied" -> new UnappliedException(message, Result.of(reply), error);
       case "call" -> new CallException(message, service, cause, reason);
       case "ended" -> new CallException(message, null, Cause.ABANDONED, message);
       default -> new UnknownOutcomeException(message, tx, expired, error.path("keyReused").asBoolean());

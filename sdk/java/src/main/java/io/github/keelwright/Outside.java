@@ -12,7 +12,7 @@ final class Outside implements Place {
   /** The tries of its calls of {@link Keelwright#run} whose function is running. */
   final Set<Scope> tries = ConcurrentHashMap.newKeySet();
 
-  private final boolean isRequest;
+  final boolean isRequest;
   private volatile boolean ended;
 
   private Outside(Place within, boolean isRequest) {

@@ -129,7 +129,7 @@ public final class Application {
     } else if (thrown instanceof UnknownOutcomeException e) {
       error.put("kind", "unknown").put("tx", e.tx());
     } else if (thrown instanceof UnappliedException e) {
-      error.put("kind", "unapplied").put("tx", e.result().tx());
+      error.put("kind", "unapplied").put("tx", e.result().tx()).put("lost", e.lost()).put("cannotTell", e.cannotTell());
       put(answer, e.result());
     } else {
       throw thrown;

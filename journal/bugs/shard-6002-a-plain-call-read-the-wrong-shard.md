@@ -1,0 +1,18 @@
+# shard-6002. A SQL shard answered a plain call for another shard's rows with nothing
+
+**Refused, with a limit.** Only a line in the guide had guarded it.
+
+**How it showed.** After a split, a caller went on reading a customer by an ordinary HTTP request. That reached the first shard, which answered that there was no such customer.
+
+**Cause.** A call outside a transaction was refused if it had a key. Without one it was served.
+
+**Fix.** A shard's pool refuses every statement of a request that has no ticket, in Go and in each library, to which the agent says that it is a shard. Code that means this shard's own rows, or a local table, says so with `Outside`. The embedded store already refused another shard's key.
+
+**What we considered.** To refuse the request itself would stop health checks and metrics. To refuse it only in a handler that may join would miss the routes that only read, which are the ones that matter.
+
+**The limit.** A handler that has a key can still read another slot's rows, since no trigger sees a read.
+The TypeScript and Python libraries start without their agent, and refuse only from its first answer on.
+
+**Tests.** `TestAShardsDatabaseAnswersNoRequestThatHasNoKey` (`verify/e2e/shards`) and `TestEveryLanguageCanBeAShardAndCallOne` (`verify/e2e/languages`).
+
+**Cost.** No statement or message.
