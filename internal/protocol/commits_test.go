@@ -299,8 +299,8 @@ func TestALostCommitIsFoundWhenAStoreAnswersAgain(t *testing.T) {
 
 func TestNoKeyIsFreeWhileASlowAcceptorMayYetAnswer(t *testing.T) {
 	t.Parallel()
-	c := newContest(1, 1)
-	n, slow := c.serveVolume(volume{}, 0), &contestant{c: c, Machine: mute{}, who: c.acceptors[0].who}
+	c, data := afterADeath(1)
+	n, slow := c.serveVolume(data, 0), &contestant{c: c, Machine: mute{}, who: c.acceptors[0].who}
 	c.connect(n, slow)
 	if c.settle(c.stores, c.acceptors[1:]); !n.speaks() || n.hasEveryKey() {
 		t.Errorf("at first, whether it works is %t, and whether it calls keys free is %t", n.speaks(), n.hasEveryKey())

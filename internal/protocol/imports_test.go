@@ -23,7 +23,7 @@ func TestImportsPointDown(t *testing.T) {
 		"paxos":        {".", "quorum"},
 		"membership":   {".", "quorum"},
 		"retention":    {"."},
-		"identity":     {"."},
+		"identity":     {".", "quorum"},
 		"dispute":      {"."},
 		"flow":         {"."},
 		"flow/routing": {".", "flow"},

@@ -139,8 +139,8 @@ func TestANewcomerLeavesAVerySlowStoresReplicaAtWork(t *testing.T) {
 		c.heal()
 		c.storeTime = 0
 		c.serveVolume(data, 0)
-		if c.pass(5 * time.Second); len(data) != 3 {
-			t.Errorf("three processes have written %d marks, so one has been put aside and has asked again", len(data))
+		if c.pass(5 * time.Second); len(data.marks()) != 3 {
+			t.Errorf("three processes have written %d marks, so one has been put aside and has asked again", len(data.marks()))
 		}
 	})
 }

@@ -102,6 +102,7 @@ type (
 		Version uint32 // of the board, within its session
 		Post    uint32 // the version of the post that it has taken in, and saved
 		Marks   []StoreMark
+		NewDisk bool // its disk began empty, and has yet to be told of every name by all the other members
 	}
 
 	// Commits is one piece of the answer to [Post.Check]: every part that the acceptor knows the participant's services to

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/protocol/participant"
 )
 
@@ -132,6 +133,7 @@ func TestAWordCoversNothingMoreAtAnAcceptorThatHearsOfItLate(t *testing.T) {
 		if c.remove(n); !lost {
 			n.volume[seriesOf(part)] = 1
 		}
+		n.volume[nameNotes[1]] = uint32(identity.Named) // or no key would be free in either case
 		c.acceptors[0].logged(commitIn(0, part))
 		c.acceptors[2].logged(commitIn(0, part)) // which has overtaken the word
 		c.heal()

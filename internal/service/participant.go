@@ -149,6 +149,7 @@ func StartParticipant(ctx context.Context, s *setup.Setup, cfg ParticipantConfig
 	}
 	p.machine.RequireClaim(p.onRival)
 	p.machine.RequireMarks(marker{p})
+	p.machine.SetCluster(s.Profile.Cluster)
 	p.host, p.recorder.p = newHost(p, s), p
 	p.node.Attach(p.host.machine)
 	if p.runner, err = p.node.Run(ctx, "", s.Profile.Acceptors, p.step); err != nil {

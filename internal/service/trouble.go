@@ -54,8 +54,10 @@ func (p *Participant) tellTrouble(now protocol.Time) {
 	report := protocol.Telemetry{Unapplied: parts[:min(len(parts), protocol.MaxUnappliedTold)], UnappliedTotal: uint32(len(parts))}
 	if t.reviewError != nil {
 		report.StoreError = t.reviewError.Error()
+	} else if !p.machine.MayBegin() {
+		report.StoreError = p.machine.Awaits()
 	}
-	troubled := len(parts) > 0 || t.reviewError != nil
+	troubled := len(parts) > 0 || report.StoreError != ""
 	if troubled || t.told {
 		for _, to := range p.host.machine.Audience {
 			p.node.Send(to, report)

@@ -13,10 +13,10 @@ var identityBugs = []bug{
 		{protocol, "bd.save(bindings)", ""},
 	}},
 	{"every-group-offers", "Two groups can each give a name to a different store.", []edit{
-		{protocol, "m.Confirmed || bd.makesOffers()", "true"},
+		{protocol, "m.Confirmed || bd.layout.GivesNames(bd.cfg.Group)", "true"},
 	}},
 	{"joining-group-offers", "A group that has heard of no other gives names away.", []edit{
-		{protocol, "len(bd.layout.Groups) == 0 || i >= 0 &&", "i < 0 ||"},
+		{protocol, "len(l.Groups) == 0 || i >= 0 &&", "i < 0 ||"},
 	}},
 	{"claims-not-reconsidered", "A claim that came before it was a group's turn to offer is never answered.", []edit{
 		{protocol, "gs.binder.reconsider()", ""},

@@ -39,8 +39,14 @@ var shownBugs = []bug{
 	{"whole-beside-a-shard", "A store takes the name of a service that has been split, and serves every key.", []edit{
 		{protocol, "SecondShard: bd.secondShard(s)}", "}"},
 	}},
-	{"emptied-disk-offers", "An acceptor that has lost its disk offers a name before it has met every member.", []edit{
-		{protocol, "!m.Confirmed && !bd.peers.own().Informed", "false"},
+	{"majority-lets-work-begin", "A new store begins work once a majority has saved its name.", []edit{
+		{protocol, "p.SizeOf(g) - quorum.WideSize(p.SizeOf(g))", "p.SizeOf(g) - quorum.Majority(p.SizeOf(g))"},
+	}},
+	{"new-disk-vouches-for-a-name", "An even group counts an emptied disk among those that have saved a name.", []edit{
+		{protocol, "newDisk := !bd.peers.own().Informed", "newDisk := false"},
+	}},
+	{"second-start-passes-for-an-upgrade", "A store that has served, and has yet to be named, is taken for one of an earlier release.", []edit{
+		{protocol, "served && slices.Max(notes) == Unnoted", "served && slices.Max(notes) < Named"},
 	}},
 	{"earlier-generation-covers", "A process from before an operator's word covers a later commit.", []edit{
 		{protocol, "return m.Generation > generation && m.State >= protocol.Serving", "return false"},

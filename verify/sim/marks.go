@@ -86,6 +86,7 @@ func (p *participant) checkServed() {
 		p.w.violate("one name has one store", "%s has lost a commit, and takes new work without an operator's word", p.name)
 	}
 	p.checkLostKeys()
+	p.checkNamed()
 	if p.spoke || !p.machine.SpeaksForItsServices() {
 		return
 	}

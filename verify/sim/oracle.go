@@ -24,6 +24,8 @@ type oracle struct {
 	listed       map[protocol.SeriesID]*[protocol.MaxMembers]protocol.Ranges // the lists that each member has ever saved or dropped
 	decoder      wire.Decoder
 	lastCommit   time.Duration // when the latest transaction told as committed was minted
+	lastAbort    time.Duration // likewise
+	savedNames   []savedName
 }
 
 type transaction struct {
@@ -183,6 +185,8 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		w.logf("%s has on disk %s", a.name, show(m))
 	}
 	switch r := m.(type) {
+	case protocol.Bindings:
+		w.noteBindings(a, r.All)
 	case protocol.SeriesRecord:
 		w.noteListed(a, r.Series.ID, r.Series.Dropped)
 		if marks := a.reaches[r.Series.ID]; len(marks) == 0 || marks[len(marks)-1].reach < r.Series.Reach {
@@ -418,6 +422,7 @@ func (w *world) onTold(c *client, t *transaction, outcome protocol.Outcome) {
 		w.lastCommit = max(w.lastCommit, t.mintedAt)
 	case protocol.Aborted:
 		w.count(toldAborted)
+		w.lastAbort = max(w.lastAbort, t.mintedAt)
 	case protocol.Expired:
 		w.count(toldExpired)
 		if e := w.closing(t.ID.Epoch); !e.saved || w.now < e.savedAt+w.retention {

@@ -52,7 +52,7 @@ type process struct {
 	switchedOff    bool // for good
 	spared         bool // no fault may touch it
 
-	peers map[protocol.Peer]identity
+	peers map[protocol.Peer]peerName
 }
 
 // socketBuffer is how many packets wait for a paused process.
@@ -84,7 +84,7 @@ func (p *process) transport() transport.Config {
 // begin starts a life.
 func (p *process) begin(n *node.Node, m machine, youngestSeed protocol.GroupID) {
 	p.w.logf("%s starts", p.name)
-	p.node, p.born, p.turnDue, p.peers = n, p.w.now, protocol.Never, map[protocol.Peer]identity{}
+	p.node, p.born, p.turnDue, p.peers = n, p.w.now, protocol.Never, map[protocol.Peer]peerName{}
 	p.heldUntil = 0
 	p.life++
 	if !p.listens {

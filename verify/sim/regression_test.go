@@ -20,7 +20,15 @@ func calmWorld(t *testing.T, adjust func(*plan)) *world {
 }
 
 func seededCalmWorld(seed uint64, adjust func(*plan)) *world {
-	w := newWorld(seed, nil, func(p *plan) {
+	w := newCalmWorld(seed, adjust)
+	w.healEverything()
+	w.runFor(2 * time.Second)
+	return w
+}
+
+// newCalmWorld is such a world before anything has started.
+func newCalmWorld(seed uint64, adjust func(*plan)) *world {
+	return newWorld(seed, nil, func(p *plan) {
 		*p = plan{
 			size: 3, groupCount: 1, storeCount: 1, clientCount: 1,
 			voteDeadline: 3 * time.Second, retention: 3 * time.Second, checkpointInterval: 500 * ms,
@@ -30,9 +38,6 @@ func seededCalmWorld(seed uint64, adjust func(*plan)) *world {
 		}
 		adjust(p)
 	})
-	w.healEverything()
-	w.runFor(2 * time.Second)
-	return w
 }
 
 func TestBlackoutBeforeTheFirstCheckpointLosesNoList(t *testing.T) {

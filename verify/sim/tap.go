@@ -38,9 +38,9 @@ func (p *process) tap(m machine) protocol.Machine {
 	return tap{m, p}
 }
 
-type identity protocol.Identity
+type peerName protocol.Identity
 
-func (id identity) String() string {
+func (id peerName) String() string {
 	switch id.Role {
 	case protocol.RoleAcceptor:
 		return pki.AcceptorName(uint16(id.Group.Acceptor(id.Member)))
@@ -51,7 +51,7 @@ func (id identity) String() string {
 }
 
 func (t tap) Connected(now protocol.Time, peer protocol.Peer, who protocol.Identity) {
-	t.p.peers[peer] = identity(who)
+	t.p.peers[peer] = peerName(who)
 	t.p.w.logf("%s is connected to %s", t.p.name, t.p.peers[peer])
 	t.machine.Connected(now, peer, who)
 }

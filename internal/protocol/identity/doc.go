@@ -23,7 +23,8 @@
 //     lacks something. With no verdict, the newcomer supersedes those who served.
 //  3. It posts that it is serving, and reads a majority's record again before it works; see [SecondLook]. Of two that do
 //     so at once, at least one sees the other.
-//     That lets it finish transactions. It begins none until it has read a majority of every group.
+//     That lets it finish transactions. It begins none until it has read a majority of every group, and, once in each
+//     generation, until a wide quorum has saved that it serves; see [Naming].
 //  4. It goes on looking for the others' marks, and for its own before it raises that again. If others can write to
 //     its store, it also looks for each commit before its mark covers that.
 //
