@@ -85,7 +85,7 @@ func TestALateNeighboursCommitsAreNotLookedFor(t *testing.T) {
 
 // The vessel stays down, and the yard restarts more often than the grace lasts.
 func TestAFloorPassesADeadNeighboursCommitThoughSessionsAreShort(t *testing.T) {
-	withOpenBug(t, "core-5301", "it keeps its sessions", func(t *testing.T, isControl bool) {
+	withControl(t, "it keeps its sessions", func(t *testing.T, isControl bool) {
 		c, data := afterADeath(1)
 		c.run(time.Second)
 		part := c.newPart(1)

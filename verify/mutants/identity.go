@@ -145,10 +145,10 @@ var identityBugs = []bug{
 		{protocol, "floors.Withhold(epoch)", "_ = epoch"},
 	}},
 	{"floor-hides-a-neighbours-loss", "A floor passes a commit of another service in the store, which nobody has looked for.", []edit{
-		{protocol, "n.wanted || passed(e)\n\t\t\t\tfloors.Withhold(e)", "n.wanted || passed(e)"},
+		{protocol, "|| n.wanted\n\t\t\t\tfloors.Withhold(e)", "|| n.wanted"},
 	}},
 	{"no-grace-for-a-neighbour", "A session looks for its neighbours' commits as soon as their marks are late.", []edit{
-		{protocol, " && bd.now-n.heldSince >= neighbourGrace", ""},
+		{protocol, " && bd.graceIsOver(name)", ""},
 	}},
 	{"one-acceptor-gives-floors", "A floor is raised though one acceptor holds it back.", []edit{
 		{protocol, "given[len(given)-quorum.WideSize(len(given))]", "given[len(given)+1-quorum.WideSize(len(given))]"},

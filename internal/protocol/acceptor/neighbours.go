@@ -24,9 +24,20 @@ type neighbourCheck struct {
 	wanted  bool   // a floor has waited too long, so the session's lists have its neighbours' commits
 	listed  uint64 // the first such list
 	checked uint64 // the last that the session's mark has followed
+}
 
-	heldUpTo  uint64 // a floor has waited for the commits up to here
-	heldSince protocol.Time
+// A grace is how long one service's commits have held back its neighbours' floors. It outlasts their sessions, which may be short.
+type grace struct {
+	upTo  uint64 // the commits up to this position have
+	since protocol.Time
+}
+
+// graceIsOver is asked whenever a service's commits hold back a floor.
+func (bd *binder) graceIsOver(service string) bool {
+	if oldest, _ := bd.commitsOf(service).Oldest(); oldest > bd.graces[service].upTo { // the earlier ones have been covered
+		bd.graces[service] = grace{bd.log.written, bd.now}
+	}
+	return bd.now-bd.graces[service].since >= neighbourGrace
 }
 
 // moveName follows a change of a binding. A service that is disputed has no neighbours: it needs an operator's word in any case.
@@ -62,29 +73,28 @@ func (bd *binder) holdBackForNeighbours(s *session, floors retention.Floors) boo
 		*n = neighbourCheck{}
 	}
 	n.wanted = false
-	first := bd.log.written
 	passed := func(e protocol.Epoch) bool { return floors.Of(e.Series) > e.Number }
 	for _, name := range bd.neighbours(s) {
 		if commits := bd.commitsOf(name); slices.ContainsFunc(commits.OldestEpochs(), passed) {
 			uncovered := commits.Uncovered(n.checked, s.post.Doubted)
-			if oldest, any := uncovered.Oldest(); any {
-				first = min(first, oldest)
-			}
 			for _, e := range uncovered.OldestEpochs() {
-				n.wanted = n.wanted || passed(e)
+				n.wanted = passed(e) && bd.graceIsOver(name) || n.wanted
 				floors.Withhold(e)
 			}
 		}
 	}
 	if !n.wanted {
-		n.heldUpTo = 0
-	} else if n.heldUpTo == 0 || first > n.heldUpTo { // those that it waited for have been covered
-		n.heldUpTo, n.heldSince = bd.log.written, bd.now
-	}
-	if n.wanted = n.wanted && bd.now-n.heldSince >= neighbourGrace; !n.wanted {
 		n.listed = n.checked
 	}
 	return n.wanted
+}
+
+// releaseFloors follows a post. If that covers the neighbours' commits, the floors go at once, since the next session has to look again.
+func (bd *binder) releaseFloors(s *session) {
+	if n := s.neighbours; n.listed > n.checked && s.post.Covers >= n.listed {
+		pruner := bd.underWay.ledger.pruner
+		bd.net.Send(s.peer, pruner.floorsFor(s, pruner.floors()))
+	}
 }
 
 // neighboursParts returns what a session's list must add. They count as shown, since its own work need not wait for them.
