@@ -115,7 +115,7 @@ type (
 		Total    uint32 // of the parts in all the pieces
 		Parts    []Part
 		Shown    bool    // those in this piece have been shown, and may never have had a vote
-		Current  []Epoch // of the latest series, if an operator has ever given the services a word
+		Current  []Epoch // above those in use in the latest series, if an operator has ever given the services a word
 	}
 
 	// Cover asks a participant to raise its mark, so that the acceptor can drop its services' commits up to a position.

@@ -156,7 +156,7 @@ func TestAWordCoversTheLastEpochOfAnAcceptorThatIsAway(t *testing.T) {
 
 // The same, but its peers still hear that acceptor, which is only the last to answer the store.
 func TestAWordCoversTheLastEpochOfAnAcceptorThatAnswersLast(t *testing.T) {
-	withOpenBug(t, "shard-5201", "it answers with the others", func(t *testing.T, isControl bool) {
+	withControl(t, "it answers with the others", func(t *testing.T, isControl bool) {
 		c := newContest(1, 1)
 		first := c.serveVolume(volume{}, 0)
 		c.heal()
@@ -172,6 +172,21 @@ func TestAWordCoversTheLastEpochOfAnAcceptorThatAnswersLast(t *testing.T) {
 			t.Error("the store needs a second word for one loss")
 		}
 	})
+}
+
+// Each word gives up the epochs in use, so their openers must leave them at once.
+func TestAWordHoldsUpNoNewWork(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(1)
+	c.run(time.Second)
+	for word := range uint64(4) {
+		n := c.serveVolume(data, 1+word)
+		c.run(20 * time.Millisecond)
+		if began, _ := c.offer(c.acceptors[0], n, c.newPart(uint32(word))); !began {
+			t.Errorf("after %d words, the store refuses the epoch in which ids are minted", 1+word)
+		}
+		c.remove(n)
+	}
 }
 
 func TestAWordCoversTheLossesOfAGroupThatWasAway(t *testing.T) {

@@ -51,7 +51,7 @@ func (w Word) Check() error {
 			view := g.view(i)
 			own := g.own[i].Union(view.GivenUp()).Union(protocol.Past(protocol.NoEpochs))
 			if hasWord := i > 0; hasWord && view.IsUnserved() {
-				own = own.Union(protocol.PastBelow([]protocol.Epoch{{Number: g.epoch}}))
+				own = own.Union(protocol.PastBelow([]protocol.Epoch{{Number: g.epoch + 1}}))
 			}
 			switch at {
 			case unborn:
