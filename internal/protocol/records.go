@@ -6,7 +6,7 @@ import "time"
 // that starts without it belongs to a member that has lost its disk.
 func Founding() Message { return DiskRecord{Incarnations: []Position{{}}, Informed: true} }
 
-// Only in the log, beside the Phase1a, Phase2a, Close1a, Close2a and Closed messages
+// Only in the log, beside the Phase1a, Phase2a, Close1a, Close2a, Closed and Decision messages
 // that the acceptor acted on.
 type (
 	// DiskRecord is the history of the disk that it is written on.

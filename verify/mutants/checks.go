@@ -39,7 +39,7 @@ var checks = []check{
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*|TestAWordCovers.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
-	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*|TestAShownPartIsGiven.*|TestANewStoreWaits.*")},
+	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*|TestAShownPartIsGiven.*|TestANewStoreWaits.*|TestAStoreThatKeepsNoNotes.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*|TestADeclineAtOneShard.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},

@@ -39,6 +39,9 @@ var shownBugs = []bug{
 	{"whole-beside-a-shard", "A store takes the name of a service that has been split, and serves every key.", []edit{
 		{protocol, "SecondShard: bd.secondShard(s)}", "}"},
 	}},
+	{"recovered-abort-not-saved", "An abort that outbid a commit can be told again only by another ballot.", []edit{
+		{protocol, "an.ledger.write(d)", ""},
+	}},
 	{"majority-lets-work-begin", "A new store begins work once a majority has saved its name.", []edit{
 		{protocol, "p.SizeOf(g) - quorum.WideSize(p.SizeOf(g))", "p.SizeOf(g) - quorum.Majority(p.SizeOf(g))"},
 	}},

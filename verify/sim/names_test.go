@@ -26,7 +26,9 @@ func (w *world) keepAway(members ...*acceptor) (bringBack func()) {
 	}
 	end := w.inflict(f, time.Hour)
 	return func() {
-		w.spare(true)
+		for _, a := range members {
+			a.spared = true
+		}
 		end()
 	}
 }

@@ -24,9 +24,25 @@ type announcer struct {
 // members have probably been asked about it too, and each would otherwise have to find out for itself.
 func (an *announcer) announce(c *coordination, outcome protocol.Outcome, why protocol.Why) {
 	if c.begun || c.why.Cause == protocol.Timeout {
-		an.peers.broadcast(protocol.Decision{ID: c.id, Outcome: outcome, Why: why}, 1<<an.cfg.Self|^an.peers.reachableMembers())
+		decision := protocol.Decision{ID: c.id, Outcome: outcome, Why: why}
+		an.peers.broadcast(decision, 1<<an.cfg.Self|^an.peers.reachableMembers())
+		an.saveAbort(decision)
 	}
 	an.decide(c, outcome, why)
+}
+
+// saveAbort logs an abort that may have outbid a commit, which another member then still lists. A store that has discarded
+// its part looks as if it had lost it, and takes no work after a restart until it hears the outcome again. So one disk can tell
+// it that, when too few are left for a ballot. Nothing waits for the record.
+func (an *announcer) saveAbort(d protocol.Decision) {
+	e, nobodySaidNo := an.ledger.epoch(d.ID.Epoch), d.Why.Cause == protocol.Abandoned || d.Why.Cause == protocol.Timeout
+	if e == nil || d.Outcome != protocol.Aborted || d.Why.Presumed || !nobodySaidNo {
+		return
+	}
+	known, _ := e.Outcome(d.ID.Digest)
+	if known == protocol.Undecided && e.Knows(d.ID.Digest) && !e.Promised(d.ID.Digest).IsZero() {
+		an.ledger.write(d)
+	}
 }
 
 // decide ends a coordination with an outcome that is saved.
