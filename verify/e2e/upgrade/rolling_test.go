@@ -40,7 +40,12 @@ func TestARunningClusterOfTheLatestReleaseUpgradesAndLosesNothing(t *testing.T) 
 		t.Parallel()
 		checkEscapes(t, source)
 	})
-	upgradeInBothOrders(t, compile(t, source, "latest"), compile(t, root, "current"), func(*book, build) {})
+	old, current := compile(t, source, "latest"), compile(t, root, "current")
+	t.Run("a service needs only a majority", func(t *testing.T) {
+		t.Parallel()
+		checkNames(t, old, current)
+	})
+	upgradeInBothOrders(t, old, current, func(*book, build) {})
 }
 
 // upgradeInBothOrders has each build of an acceptor, a client and a replica meet both builds of the others.
