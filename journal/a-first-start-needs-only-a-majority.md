@@ -1,5 +1,7 @@
 # A service's first start needs only a majority
 
+The argument stands. The choices at its end have been [reversed](a-name-takes-a-wide-quorum.md): a first start now aborts new work until a wide quorum has saved its name.
+
 ## The problem
 
 In [guard-3103](bugs/guard-3103-an-emptied-disk-gave-a-name-away.md) and [core-3105](bugs/core-3105-a-new-group-gave-no-name.md), a second store takes a service's name, and a key commits twice.
