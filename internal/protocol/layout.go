@@ -94,8 +94,8 @@ func (l Layout) Size(id GroupID) int {
 	return len(g.Hosts)
 }
 
-// GivesNames is true of the oldest active group alone. Otherwise two groups could each give a name to a different store.
-// A group that is still joining may not even have heard of the names that are taken.
+// GivesNames is true of the oldest active group alone. Otherwise two groups could each give a name to a different
+// store. A group that is still joining may not even have heard of the names that are taken.
 func (l Layout) GivesNames(id GroupID) bool {
 	i := slices.IndexFunc(l.Groups, func(g Group) bool { return g.Stage == Active })
 	return len(l.Groups) == 0 || i >= 0 && l.Groups[i].ID == id

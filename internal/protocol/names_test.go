@@ -17,7 +17,9 @@ func (n *contestant) mayBegin() bool { return n.Machine.(*participant.Participan
 func (n *contestant) awaits() string { return n.Machine.(*participant.Participant).Awaits() }
 
 // startAmong has a process run for a while beside some of the acceptors. It is heard before they hear each other.
-func (c *contest) startAmong(inReach []*contestant, store protocol.StoreID, data volume, word uint64, names ...string) *contestant {
+func (c *contest) startAmong(
+	inReach []*contestant, store protocol.StoreID, data volume, word uint64, names ...string,
+) *contestant {
 	n := c.serve(store, word)
 	if n.volume = data; len(names) > 0 {
 		n.who.Services = names
@@ -29,8 +31,8 @@ func (c *contest) startAmong(inReach []*contestant, store protocol.StoreID, data
 	return n
 }
 
-// A store asks for its name, perhaps while the third member is down. The second then forgets that, and another store asks
-// it and the third.
+// A store asks for its name, perhaps while the third member is down. The second then forgets that, and another store
+// asks it and the third.
 func TestAMemberThatForgetsANameGivesItToNoOtherStore(t *testing.T) {
 	t.Parallel()
 	for name, story := range map[string]struct{ neverWhole, rolledBack bool }{
@@ -88,8 +90,9 @@ func TestAMemberThatForgetsARestoreLetsOnlyOneOfTheStoresWork(t *testing.T) {
 		c.isolate(c.acceptors[0])
 		second.log, second.synced = before, len(before)
 		c.restart(second)
-		if original := c.startAmong(c.acceptors[1:], 1, data, 0); original.mayBegin() == began || began != (members == 3) {
-			t.Errorf("the backup met %d members. It began work: %t, and its original may: %t", members, began, original.mayBegin())
+		original := c.startAmong(c.acceptors[1:], 1, data, 0)
+		if original.mayBegin() == began || began != (members == 3) {
+			t.Errorf("of %d members, the backup began work: %t, its original: %t", members, began, original.mayBegin())
 		}
 	}
 }
@@ -102,7 +105,8 @@ func TestAMajorityLetsANewStoreVetoAndTheRestLetItBegin(t *testing.T) {
 		}
 		c.restart(c.acceptors[1])
 		n := c.startAmong(c.acceptors[1:], 1, volume{}, 0)
-		if began, refusal := c.offer(c.acceptors[1], n, nthPart(1)); began || !strings.Contains(refusal, "1 more of the acceptors [0]") {
+		began, refusal := c.offer(c.acceptors[1], n, nthPart(1))
+		if began || !strings.Contains(refusal, "1 more of the acceptors [0]") {
 			t.Errorf("whether it has begun work is %t, and its reason is %q", began, refusal)
 		}
 		c.hand(c.acceptors[1], n, protocol.Inquiry{ID: nthPart(1).ID, Service: "vessel"})
@@ -125,16 +129,16 @@ func TestOnlyANameThatIsNewToItsStoreWaitsForAnAbsentMember(t *testing.T) {
 		waits        bool
 		questionsFor int // so many names
 	}{
-		"a restart": {questionsFor: 1},
-		"a restart after an upgrade from a release that kept no notes": {before: dropNotes},
-		"a restart that repeats an operator's word":                    {word: 1, before: serveOnce(3, 1)},
-		"a restart with one of its two names":                          {before: serveOnce(3, 0, "vessel", "yard"), names: []string{"yard"}},
-		"a restore":                                                    {word: 1, waits: true},
-		"a restore from before that upgrade":                           {word: 1, before: dropNotes, waits: true},
-		"the second start after a restore":                             {word: 1, before: serveOnce(2, 1), waits: true},
-		"another service in the same store":                            {names: []string{"yard"}, waits: true},
-		"the second start of that service":                             {before: serveOnce(2, 0, "yard"), names: []string{"yard"}, waits: true},
-		"a credential with a further name":                             {names: []string{"vessel", "yard"}, waits: true},
+		"a restart":                  {questionsFor: 1},
+		"an upgrade from no notes":   {before: dropNotes},
+		"a word that is repeated":    {word: 1, before: serveOnce(3, 1)},
+		"one of its two names":       {before: serveOnce(3, 0, "vessel", "yard"), names: []string{"yard"}},
+		"a restore":                  {word: 1, waits: true},
+		"a restore with no notes":    {word: 1, before: dropNotes, waits: true},
+		"a restore, restarted":       {word: 1, before: serveOnce(2, 1), waits: true},
+		"a new neighbour":            {names: []string{"yard"}, waits: true},
+		"a new neighbour, restarted": {before: serveOnce(2, 0, "yard"), names: []string{"yard"}, waits: true},
+		"a further name":             {names: []string{"vessel", "yard"}, waits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, data := afterADeath(1)
@@ -144,7 +148,7 @@ func TestOnlyANameThatIsNewToItsStoreWaitsForAnAbsentMember(t *testing.T) {
 			for life := range 2 {
 				n := c.startAmong(c.acceptors[1:], 1, data, story.word, story.names...)
 				if !n.speaks() || n.mayBegin() == story.waits || (n.awaits() != "") != story.waits {
-					t.Fatalf("in life %d it may finish: %t, may begin: %t, and awaits %q", life, n.speaks(), n.mayBegin(), n.awaits())
+					t.Fatalf("life %d finishes: %t, begins: %t, awaits %q", life, n.speaks(), n.mayBegin(), n.awaits())
 				}
 				if story.questionsFor > 0 && n.marker.noteReads != 2*story.questionsFor {
 					t.Errorf("the store is asked %d times for its notes", n.marker.noteReads)
@@ -190,8 +194,9 @@ func TestANoteOfOneClusterCountsInNoOther(t *testing.T) {
 	}
 }
 
-// This is the argument of journal/a-first-start-needs-only-a-majority.md. Those who run say the same things whether or not another
-// store has had the name. So whatever let a new service begin work beside a bare majority would let the second store begin too.
+// This is the argument of journal/a-first-start-needs-only-a-majority.md. Those who run say the same things whether or
+// not another store has had the name. So whatever let a new service begin work beside a bare majority would let the
+// second store begin too.
 func TestASecondStoreLooksLikeAFirstStart(t *testing.T) {
 	history := func(t *testing.T, neverWhole, emptied, anotherHasServed bool) (said []protocol.Message) {
 		c := newContest(0, 1)

@@ -140,7 +140,7 @@ func TestANewcomerLeavesAVerySlowStoresReplicaAtWork(t *testing.T) {
 		c.storeTime = 0
 		c.serveVolume(data, 0)
 		if c.pass(5 * time.Second); len(data.marks()) != 3 {
-			t.Errorf("three processes have written %d marks, so one has been put aside and has asked again", len(data.marks()))
+			t.Errorf("three processes have %d marks, so one was put aside and asked again", len(data.marks()))
 		}
 	})
 }

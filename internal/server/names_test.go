@@ -18,7 +18,8 @@ func TestANewServiceSaysWhichAcceptorItWaitsForAndWaitsOnlyOnce(t *testing.T) {
 	g := found(t)
 	g.start(0)
 	g.start(1)
-	db := must(embedded.Open(g.Join("store"), func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }))
+	agree := func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }
+	db := must(embedded.Open(g.Join("store"), agree))
 	defer func() { check(db.Close()) }()
 	var log logBuffer
 	stop := g.serve(db, keelwright.WithLogger(slog.New(slog.NewTextHandler(&log, nil))))

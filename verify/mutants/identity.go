@@ -93,7 +93,7 @@ var identityBugs = []bug{
 	{"last-commits-outlast-the-word", "The commits that an operator has given up are still required.", []edit{
 		{protocol, "!first && !givenUp.Has(part.ID.Epoch)", "!first"},
 	}},
-	{"word-spares-the-current-epoch", "A word misses a commit that only the last acceptor to answer still lists.", []edit{
+	{"word-spares-the-current-epoch", "A word misses a commit that only the last acceptor to answer lists.", []edit{
 		{protocol, "Number: s.Current + 1}", "Number: s.Current}"},
 	}},
 	{"recovered-commit-not-shown", "A commit that only a later ballot has saved is not required.", []edit{

@@ -48,7 +48,7 @@ var shownBugs = []bug{
 	{"new-disk-vouches-for-a-name", "An even group counts an emptied disk among those that have saved a name.", []edit{
 		{protocol, "newDisk := !bd.peers.own().Informed", "newDisk := false"},
 	}},
-	{"second-start-passes-for-an-upgrade", "A store that has served, and has yet to be named, is taken for one of an earlier release.", []edit{
+	{"second-start-passes-for-an-upgrade", "A store that has yet to be named passes for an earlier release's.", []edit{
 		{protocol, "served && slices.Max(notes) == Unnoted", "served && slices.Max(notes) < Named"},
 	}},
 	{"earlier-generation-covers", "A process from before an operator's word covers a later commit.", []edit{

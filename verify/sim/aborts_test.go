@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// This is the story of the seeds 13064000187 and 13077000011. A coordinator accepts a commit and is cut off, the others abort,
-// and a store that keeps no notes discards its part. Everybody restarts, and too few disks are left for another ballot.
+// This is the story of the seeds 13064000187 and 13077000011. A coordinator accepts a commit and is cut off, the others
+// abort, and a store that keeps no notes discards its part. Everybody restarts, and too few disks are left for another
+// ballot.
 func TestAStoreThatKeepsNoNotesHearsOfAnAbortAgainWithoutABallot(t *testing.T) {
 	t.Parallel()
 	w := calmWorld(t, func(p *plan) {

@@ -52,11 +52,12 @@ func (p *participant) checkNamed() {
 		return members.Count() >= quorum.WideSize(len(g.members))
 	}
 	if !slices.ContainsFunc(p.w.groups, savedWidely) || !p.hasNote() {
-		p.w.violate("one name has one store", "%s begins work before it has noted that a wide quorum has its name", p.name)
+		p.w.violate("one name has one store", "%s begins work with no note that a wide quorum has its name", p.name)
 	}
 }
 
-// everyStoreAwaitsItsName reports whether the rule keeps all the stores that have been healed from new work, and they say so.
+// everyStoreAwaitsItsName reports whether the rule keeps all the stores that have been healed from new work, and they
+// say so.
 func (w *world) everyStoreAwaitsItsName() bool {
 	for _, s := range w.stores {
 		for _, p := range s.replicas {

@@ -72,7 +72,7 @@ func TestANewStoreWaitsOnlyForAWideQuorumAndOnlyOnce(t *testing.T) {
 				w.timeWaits()
 				p := w.stores[0].replicas[0]
 				if w.commitsSoon() == story.waits || p.awaitsItsName() != story.waits || !p.spoke {
-					t.Fatalf("its last commit was at %v, it may finish parts: %t, and it awaits %q", w.lastCommit, p.spoke, p.machine.Awaits())
+					t.Fatalf("last commit %v, finishes: %t, awaits %q", w.lastCommit, p.spoke, p.machine.Awaits())
 				}
 				if bringBack(); !w.commitsSoon() {
 					t.Fatalf("every member is back, and it awaits %q", p.machine.Awaits())

@@ -31,9 +31,9 @@ func (an *announcer) announce(c *coordination, outcome protocol.Outcome, why pro
 	an.decide(c, outcome, why)
 }
 
-// saveAbort logs an abort that may have outbid a commit, which another member then still lists. A store that has discarded
-// its part looks as if it had lost it, and takes no work after a restart until it hears the outcome again. So one disk can tell
-// it that, when too few are left for a ballot. Nothing waits for the record.
+// saveAbort logs an abort that may have outbid a commit, which another member then still lists. A store that has
+// discarded its part looks as if it had lost it, and takes no work after a restart until it hears the outcome again. So
+// one disk can tell it that, when too few are left for a ballot. Nothing waits for the record.
 func (an *announcer) saveAbort(d protocol.Decision) {
 	e, nobodySaidNo := an.ledger.epoch(d.ID.Epoch), d.Why.Cause == protocol.Abandoned || d.Why.Cause == protocol.Timeout
 	if e == nil || d.Outcome != protocol.Aborted || d.Why.Presumed || !nobodySaidNo {

@@ -26,7 +26,8 @@ type neighbourCheck struct {
 	checked uint64 // the last that the session's mark has followed
 }
 
-// A grace is how long one service's commits have held back its neighbours' floors. It outlasts their sessions, which may be short.
+// A grace is how long one service's commits have held back its neighbours' floors. It outlasts their sessions, which
+// may be short.
 type grace struct {
 	upTo  uint64 // the commits up to this position have
 	since protocol.Time
@@ -34,7 +35,8 @@ type grace struct {
 
 // graceIsOver is asked whenever a service's commits hold back a floor.
 func (bd *binder) graceIsOver(service string) bool {
-	if oldest, _ := bd.commitsOf(service).Oldest(); oldest > bd.graces[service].upTo { // the earlier ones have been covered
+	oldest, _ := bd.commitsOf(service).Oldest()
+	if oldest > bd.graces[service].upTo { // the earlier ones have been covered
 		bd.graces[service] = grace{bd.log.written, bd.now}
 	}
 	return bd.now-bd.graces[service].since >= neighbourGrace
@@ -89,9 +91,11 @@ func (bd *binder) holdBackForNeighbours(s *session, floors retention.Floors) boo
 	return n.wanted
 }
 
-// releaseFloors follows a post. If that covers the neighbours' commits, the floors go at once, since the next session has to look again.
+// releaseFloors follows a post. If that covers the neighbours' commits, the floors go at once, since the next session
+// has to look again.
 func (bd *binder) releaseFloors(s *session) {
-	if n := s.neighbours; n.listed > n.checked && s.post.Covers >= n.listed {
+	n := s.neighbours
+	if n.listed > n.checked && s.post.Covers >= n.listed {
 		pruner := bd.underWay.ledger.pruner
 		bd.net.Send(s.peer, pruner.floorsFor(s, pruner.floors()))
 	}

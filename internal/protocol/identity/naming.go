@@ -20,14 +20,15 @@ const (
 
 // Mark is that note as a store keeps it.
 func (n Naming) Mark(cluster, service string, store protocol.StoreID, generation uint64) protocol.Epoch {
-	return NamedMark(fmt.Sprintf("the name %q of %x in generation %d of %s", service, store, generation, cluster), uint32(n))
+	name := fmt.Sprintf("the name %q of %x in generation %d of %s", service, store, generation, cluster)
+	return NamedMark(name, uint32(n))
 }
 
-// FirstNaming is what a process raises its store's notes to, before it posts that it is serving. served says whether another
-// had posted that in this generation, before the notes were read.
+// FirstNaming is what a process raises its store's notes to, before it posts that it is serving. served says whether
+// another had posted that in this generation, before the notes were read.
 //
-// So only a release that kept no notes can have served a store which has none. That store has begun work already, and to
-// stop it now would protect nothing.
+// So only a release that kept no notes can have served a store which has none. That store has begun work already, and
+// to stop it now would protect nothing.
 func FirstNaming(notes []Naming, served bool) Naming {
 	if served && slices.Max(notes) == Unnoted {
 		return Named
@@ -35,8 +36,8 @@ func FirstNaming(notes []Naming, served bool) Naming {
 	return Unnamed
 }
 
-// VouchesForNames reports whether an acceptor counts towards the wide quorum that saves a name. An even group's allows for
-// one old disk, and not also for a new one, which may have saved another store's name with members that are away.
+// VouchesForNames reports whether an acceptor counts towards the wide quorum that saves a name. An even group's allows
+// for one old disk, and not also for a new one, which may have saved another store's name with members that are away.
 func VouchesForNames(size int, newDisk bool) bool { return !newDisk || !quorum.Even(size) }
 
 // HasServedIn reports whether the store must have the mark of another process that has served in a generation.

@@ -11,10 +11,10 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
-// Two majorities may share no disk that remembers a name. So a majority lets a store finish and veto parts, but it begins
-// none until a wide quorum has saved its name and a serving mark. Every later majority then has a good disk that turns
-// another store away. The store keeps a note of that for each name and generation, so a restart needs only a majority.
-// See [identity.Naming].
+// Two majorities may share no disk that remembers a name. So a majority lets a store finish and veto parts, but it
+// begins none until a wide quorum has saved its name and a serving mark. Every later majority then has a good disk that
+// turns another store away. The store keeps a note of that for each name and generation, so a restart needs only a
+// majority. See [identity.Naming].
 
 type naming struct {
 	cluster    string
@@ -42,15 +42,16 @@ func (p *Participant) nameNotes(state identity.Naming) (notes []protocol.Epoch) 
 	return notes
 }
 
-// planNaming reports whether the notes have to be written or read. A newcomer does both before it posts that it is serving,
-// or the next process would find a store that has served and has no note.
+// planNaming reports whether the notes have to be written or read. A newcomer does both before it posts that it is
+// serving, or the next process would find a store that has served and has no note.
 func (p *Participant) planNaming(view identity.View) (write, read bool) {
 	s, n := p.sharing, &p.sharing.naming
 	if s.own.Count == 0 { // a new mark may be on another database server
 		*n = naming{cluster: n.cluster}
 		return false, false
 	}
-	if generation := max(p.claim.Generation, view.Generation()); !s.admitted && generation != n.generation {
+	generation := max(p.claim.Generation, view.Generation())
+	if !s.admitted && generation != n.generation {
 		*n = naming{cluster: n.cluster, generation: generation}
 	}
 	if s.admitted && n.due < identity.Named && p.isWidelySaved() {
@@ -60,7 +61,8 @@ func (p *Participant) planNaming(view identity.View) (write, read bool) {
 	return n.noted < n.due, !n.read
 }
 
-// isWidelySaved reports whether a wide quorum has saved that we serve, in the group that could give the names to another store.
+// isWidelySaved reports whether a wide quorum has saved that we serve, in the group that could give the names to
+// another store.
 func (p *Participant) isWidelySaved() bool {
 	return slices.ContainsFunc(p.Online, func(a protocol.AcceptorID) bool {
 		return p.Layout().GivesNames(a.Group()) && len(p.unsavedIn(a.Group())) <= p.spareIn(a.Group())
@@ -72,8 +74,8 @@ func (p *Participant) spareIn(g protocol.GroupID) int {
 	return p.SizeOf(g) - quorum.WideSize(p.SizeOf(g))
 }
 
-// unsavedIn returns the members of a group that do not count towards that quorum. One whose session has ended may have lost its
-// disk since it answered, and caught up from members that had yet to hear of us.
+// unsavedIn returns the members of a group that do not count towards that quorum. One whose session has ended may have
+// lost its disk since it answered, and caught up from members that had yet to hear of us.
 func (p *Participant) unsavedIn(g protocol.GroupID) (unsaved []protocol.AcceptorID) {
 	s, size := p.sharing, p.SizeOf(g)
 	serves := func(m protocol.StoreMark) bool {
@@ -89,11 +91,13 @@ func (p *Participant) unsavedIn(g protocol.GroupID) (unsaved []protocol.Acceptor
 	return unsaved
 }
 
-// addNameNotes completes a job that is about to start. The notes are written with our own mark, so whoever has that has them.
-// Until they say that the store is named they are read with every job, since another replica may reach more acceptors.
+// addNameNotes completes a job that is about to start. The notes are written with our own mark, so whoever has that has
+// them. Until they say that the store is named they are read with every job, since another replica may reach more
+// acceptors.
 func (p *Participant) addNameNotes() {
 	s, n := p.sharing, &p.sharing.naming
-	if n.seeking = s.own.Count > 0 && !s.isNamed(); !n.seeking {
+	n.seeking = s.own.Count > 0 && !s.isNamed()
+	if !n.seeking {
 		return
 	}
 	if len(s.look.Raise) > 0 && n.noted < n.due {
@@ -117,25 +121,28 @@ func (p *Participant) takeNameNotes(missing []protocol.Epoch) {
 			}
 		}
 	}
-	if n.noted = slices.Min(notes); !n.read {
+	n.noted = slices.Min(notes)
+	if !n.read {
 		n.read, n.due = true, identity.FirstNaming(notes, n.served)
 	}
 }
 
 // awaitsName says which acceptors keep the store from being named, or is empty if none does.
 func (p *Participant) awaitsName() string {
+	const refusal = "a new or restored store takes no work until"
 	if p.sharing.isNamed() || p.sharing.naming.due == identity.Named {
 		return ""
 	}
 	for _, g := range p.Layout().Groups {
-		if unsaved := p.unsavedIn(g.ID); p.Layout().GivesNames(g.ID) && len(unsaved) > p.spareIn(g.ID) {
+		unsaved := p.unsavedIn(g.ID)
+		if p.Layout().GivesNames(g.ID) && len(unsaved) > p.spareIn(g.ID) {
 			advice := "Start or replace any that is away"
 			if quorum.Even(p.SizeOf(g.ID)) {
 				advice += ". A new disk counts once it has met every member"
 			}
-			return fmt.Sprintf("a new or restored store takes no work until %d more of the acceptors %v can save its name. %s",
-				len(unsaved)-p.spareIn(g.ID), unsaved, advice)
+			return fmt.Sprintf("%s %d more of the acceptors %v can save its name. %s",
+				refusal, len(unsaved)-p.spareIn(g.ID), unsaved, advice)
 		}
 	}
-	return "a new or restored store takes no work until the oldest active group can save its name"
+	return refusal + " the oldest active group can save its name"
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/keelwright/keelwright/verify/model/search"
 )
 
-// Names is a model of two stores that claim one name. It leaves out the offers, so either may claim at any time. A store has
-// a majority save its name, and then posts that it serves, which lets it finish parts. A wide quorum's answers to that let it
-// begin them. It can act only while a majority names it.
+// Names is a model of two stores that claim one name. It leaves out the offers, so either may claim at any time. A
+// store has a majority save its name, and then posts that it serves, which lets it finish parts. A wide quorum's
+// answers to that let it begin them. It can act only while a majority names it.
 //
-// A bad disk may forget at any moment. It is good again once all the members are in touch, and then another's turn comes.
-// A store may count what a member has since forgotten, but their session has ended by the time that this has caught up.
+// A bad disk may forget at any moment. It is good again once all the members are in touch, and then another's turn
+// comes. A store may count what a member has since forgotten, but their session has ended by the time that this has
+// caught up.
 type Names struct {
 	Size int
 

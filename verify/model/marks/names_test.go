@@ -13,16 +13,18 @@ func TestOnlyOneStoreBeginsWorkUnderAName(t *testing.T) {
 	} {
 		found := rules.Check()
 		if t.Logf("%+v: %d states", rules, found.States); found.Violation != want {
-			t.Errorf("with %+v the model found %q after %q, and should find %q", rules, found.Violation, found.Trace, want)
+			t.Errorf("%+v gives %q after %q, and should give %q", rules, found.Violation, found.Trace, want)
 		}
 	}
 }
 
 func TestOnlyAStoreThatWorkedBeforeAnUpgradeIsNamedWithoutAWideQuorum(t *testing.T) {
 	const named = "a new store is named without a wide quorum"
-	for rules, want := range map[Notes]string{{}: "", {ServedEarlier: true}: "", {PostFirst: true}: named, {ReadBoardLast: true}: named} {
+	for rules, want := range map[Notes]string{
+		{}: "", {ServedEarlier: true}: "", {PostFirst: true}: named, {ReadBoardLast: true}: named,
+	} {
 		if found := rules.Check(); found.Violation != want {
-			t.Errorf("with %+v the model found %q after %q, and should find %q", rules, found.Violation, found.Trace, want)
+			t.Errorf("%+v gives %q after %q, and should give %q", rules, found.Violation, found.Trace, want)
 		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"github.com/keelwright/keelwright/verify/model/search"
 )
 
-// Notes is a model of the processes of one store, which start at any time, may stop at any step, and never reach a wide quorum.
-// Each reads the board, reads the store's note, raises that, and posts that it serves. The store must be named exactly if a
-// release that kept no notes has served it.
+// Notes is a model of the processes of one store, which start at any time, may stop at any step, and never reach a wide
+// quorum. Each reads the board, reads the store's note, raises that, and posts that it serves. The store must be named
+// exactly if a release that kept no notes has served it.
 type Notes struct {
 	ServedEarlier bool // by such a release
 
