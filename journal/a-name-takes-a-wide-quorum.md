@@ -18,6 +18,7 @@ Its two trials had broken P4 because they withheld everything: a store that is n
 
 Wide is every member of an odd group, and a majority of an even one that has no new disk in it. Every later majority then has a good disk that knows the name.
 The store notes this for each cluster, name and generation, so a restart needs only a majority. Until then it votes no, and says which acceptors it waits for in its log, in `status` and in the abort.
+Its posts say so too, and the acceptors do not report it as connected, so whoever waits for that may take an acceptor away at once.
 
 A store that `3970b333` has served has no note, and must not stop because it is upgraded while an acceptor is away. So a process writes a first note, *unnamed*, before it posts that it serves.
 A store that has served in this generation and has no note at all is then known to be from that release. It is named at once.

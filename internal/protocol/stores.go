@@ -88,6 +88,7 @@ type (
 		Failing bool        // the store does not answer, so another replica would serve better
 		Doubted Epochs      // its mark covers no commit of these, since it lacks a part there whose outcome it awaits
 		Awaited bool        // a write waits for this count to be on disk
+		Unnamed bool        // it serves, but begins no work until a wide quorum has saved that
 
 		// These differ for each acceptor.
 		Check  uint32 // rises whenever it wants [Commits]

@@ -24,6 +24,8 @@ func (ps *peers) absence(svc *service) string {
 		return fmt.Sprintf("it has not answered for %v", (ps.now - s.suspectSince).Round(time.Second))
 	case s.leaving:
 		return "it is shutting down"
+	case s.post.Unnamed:
+		return "its store is new or restored, and waits for more acceptors to save its name"
 	}
 	return "it is connected, but its store has not been accepted: see its log"
 }

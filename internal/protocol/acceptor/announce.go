@@ -40,7 +40,8 @@ func (an *announcer) saveAbort(d protocol.Decision) {
 		return
 	}
 	known, _ := e.Outcome(d.ID.Digest)
-	if known == protocol.Undecided && e.Knows(d.ID.Digest) && !e.Promised(d.ID.Digest).IsZero() {
+	accepted := e.Accepted(d.ID.Digest) // a lookup of an invented id has no services, and no store asks about it
+	if known == protocol.Undecided && accepted != nil && !accepted.Ballot.IsZero() && len(accepted.Votes.Services) > 0 {
 		an.ledger.write(d)
 	}
 }
