@@ -35,6 +35,7 @@ func TestAReplacementThatIsRunAgainLooksAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newFleet(t, 3)
 			defer c.participate("yard.toml", nil)()
+			c.commit(c.dial("client.toml")) // a new service needs every acceptor once
 			replace, old := "replace c --acceptor 0 --with "+c.spare[0], true
 			if name == "interrupted before" {
 				old = c.callOff(replace)
@@ -82,6 +83,7 @@ func TestAThirdOfFiveIsNotReplacedWhileTwoHaveYetToCatchUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newFleet(t, 5)
 			defer c.participate("yard.toml", nil)()
+			c.commit(c.dial("client.toml")) // a new service needs every acceptor once
 			c.kill(3)
 			c.kill(4)
 			id := c.commit(c.dial("client.toml")) // saved by 0, 1 and 2
