@@ -45,7 +45,7 @@ var checks = []check{
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, service, client}, false, goTest("internal/apitest", "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},
 	{"model of shards", []string{shard}, false, goTest("verify/model/shards", "TestTheRulesKeepThePromises|TestAMoveThatOneEndHasLost.*")},
-	{"generations", []string{shard}, false, goTest(shard, "TestARepairSeesAMissedMove.*|TestAShardRefusesAMoveWith.*")},
+	{"generations", []string{shard}, false, goTest(shard, "TestARepair.*|TestAShardRefusesAMoveWith.*")},
 	{"moves of slots", []string{shardHost, service, store, shard}, false, goTest("verify/e2e/shards", "TestARepairKeepsTheRowsOfADisk.*|TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
 	{"pasts of shards", []string{shard}, false, goTest("verify/e2e/shards", "TestABackupFromAnother.*|TestAShardThatGivesWay.*|TestAFormerOwnerThatIsRestoredFromAn.*|TestARestoredLeftoverIsKept.*|TestAfterGrowingTwice.*")},
 	{"whole services", []string{protocol}, false, goTest("verify/e2e/shards", "TestAnEmptyStoreDoesNotReplace.*")},
