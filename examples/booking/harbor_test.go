@@ -136,13 +136,13 @@ func (h *harbor) startDatabases(version string) (dsn map[string]string) {
 
 // createDatabase gives a service a database with the schema in a folder.
 func (h *harbor) createDatabase(server *localdb.Server, service, folder string) (dsn string) {
-	do(server.Create(service))
+	do(server.CreateForService(service))
 	h.dbs[service] = get(server.Open(service))
 	h.t.Cleanup(func() { h.dbs[service].Close() })
 	for statement := range strings.SplitSeq(string(get(os.ReadFile(folder+"/schema.sql"))), ";") {
 		get(h.dbs[service].Exec(statement))
 	}
-	return server.DSN(service)
+	return server.AsService().DSN(service)
 }
 
 func (h *harbor) startBroker() (url string) {

@@ -100,7 +100,7 @@ func (h *harbor) database(kind localdb.Kind, service string) (_ *sql.DB, dsn str
 		return nil, "", err
 	}
 	h.cleanups = append(h.cleanups, server.Close)
-	if err := server.Create(service); err != nil {
+	if err := server.CreateForService(service); err != nil {
 		return nil, "", err
 	}
 	db, err := server.Open(service)
@@ -117,7 +117,7 @@ func (h *harbor) database(kind localdb.Kind, service string) (_ *sql.DB, dsn str
 			return nil, "", err
 		}
 	}
-	return db, server.DSN(service), nil
+	return db, server.AsService().DSN(service), nil
 }
 
 // start starts a process that is not running.

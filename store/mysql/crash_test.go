@@ -79,7 +79,7 @@ func TestCrashesInMidCommitLoseNoVoteAndUndoNoOutcome(t *testing.T) {
 	db, ctx := dialect.Apart(t, "log_bin=binlog", "sync_binlog=1", "max_binlog_size=65536").Database(t), t.Context()
 	var next atomic.Uint32
 	var commits atomic.Int64
-	clerk := asUser(db, "clerk", requiredGrants(db)...) // whose parts MySQL detaches at their votes
+	clerk := asUser(db, "clerk", requiredGrants(db)...)
 	for _, dsn := range []string{db.DSN, clerk, db.DSN, clerk} {
 		store := open(t, dsn, count)
 		var unfinished sync.Map // whether to commit, by part

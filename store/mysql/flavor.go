@@ -57,7 +57,8 @@ type flavor struct {
 	showChannels               string                        // a statement, which gives a standby's row for each primary
 	standbyLacks               string                        // for each setting that only this flavor's standby needs, the assignment if it lacks it, or NULL
 
-	engineRule string // has the setting that keeps out other engines
+	surveyedSettings string // a list of those that only this flavor's survey relies on
+	detaches         string // the session gives up its transaction at the vote; see errDetaches
 	// These are of a row of information_schema.processlist; see noteRunning and endStalled.
 	queryID, lastStatement string
 	routines               string // a query for readCode

@@ -67,11 +67,12 @@ var mariaDB = &flavor{
 	showChannels: `SHOW ALL SLAVES STATUS`,
 	standbyLacks: `IF(@@slave_skip_errors NOT IN ('', 'OFF'), 'slave_skip_errors = OFF', NULL)`,
 
-	engineRule:    "@@global.enforce_storage_engine",
-	queryID:       "query_id",
-	lastStatement: "query_id, time_ms",
-	routines:      `SELECT 'routine', db, name, COALESCE(body_utf8, '') FROM mysql.proc WHERE db <> 'sys'`,
-	require:       requireOfMariaDB,
+	surveyedSettings: "@@global.enforce_storage_engine",
+	detaches:         "FALSE",
+	queryID:          "query_id",
+	lastStatement:    "query_id, time_ms",
+	routines:         `SELECT 'routine', db, name, COALESCE(body_utf8, '') FROM mysql.proc WHERE db <> 'sys'`,
+	require:          requireOfMariaDB,
 }
 
 func signalIf(condition string) string {

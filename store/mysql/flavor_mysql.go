@@ -66,7 +66,8 @@ var mySQL = &flavor{
 	standbyLacks: `IF(@@replica_skip_errors NOT IN ('', 'OFF'), 'replica_skip_errors = OFF', NULL),
 		IF(@@replica_parallel_workers > 1 AND NOT @@replica_preserve_commit_order, 'replica_preserve_commit_order = ON', NULL)`,
 
-	engineRule: "@@disabled_storage_engines",
+	surveyedSettings: "@@disabled_storage_engines, @@global.xa_detach_on_prepare",
+	detaches:         "@@xa_detach_on_prepare",
 	// A session's next migration is counted, so its id will do for a survey; see processStage.
 	queryID: "id",
 	// Statements have no ids, so each look stands alone. Their clock counts the turns of a second, and so may be up to one ahead.
@@ -114,6 +115,7 @@ func requireOfMySQL(r *surveyor) (grants []string) {
 	r.read(`SHOW GLOBAL STATUS WHERE variable_name = 'Innodb_redo_log_enabled' AND value <> 'ON'`, []any{new(any), new(any)}, func() {
 		r.refuse("the server keeps no redo log, so a crash would lose every vote", "ALTER INSTANCE ENABLE INNODB REDO_LOG;")
 	})
+	r.checkDetaching()
 	var only, ignored string
 	r.read(`SHOW BINARY LOG STATUS`, []any{new(any), new(any), &only, &ignored, new(any)}, func() {})
 	if only+ignored != "" {

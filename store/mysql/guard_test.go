@@ -143,7 +143,7 @@ func TestATriggerThatIsNewToTheStoreLeavesNothingInASession(t *testing.T) {
 	}
 }
 
-// Alone, each procedure makes both its changes. The clerk has the guide's grants, with which MySQL allows no temporary table under XA.
+// Alone, each procedure makes both its changes. The clerk has the guide's grants.
 // The last two follow on the same store, to show that a refusal counts against no later part.
 func TestARoutineCannotKeepHalfOfAChangeBySwallowingAnyRefusal(t *testing.T) {
 	db, ctx := dialect.Apart(t).Database(t), t.Context()
@@ -153,7 +153,7 @@ func TestARoutineCannotKeepHalfOfAChangeBySwallowingAnyRefusal(t *testing.T) {
 		statement string
 		refused   bool
 	}{
-		{`CREATE TEMPORARY TABLE scratch (n INT)`, isMySQL},
+		{`CREATE TEMPORARY TABLE scratch (n INT)`, false},
 		{`DROP SERVER IF EXISTS remote`, true},
 		{`SET PASSWORD FOR guest = ''`, true},
 		{`SET DEFAULT ROLE visitor ` + either("FOR", "TO") + ` guest`, true},

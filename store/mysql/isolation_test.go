@@ -122,7 +122,7 @@ func TestWorkWhoseReadsLockKeepsOutOfTheStoresWay(t *testing.T) {
 
 // The work has found that a voyage has no bookings, and cancels it.
 func TestAJoinedCallKeepsItsGapsLockedUntilTheOutcome(t *testing.T) {
-	for _, when := range []string{"before the vote", "after the vote", "after a clerk's vote"} { // which in MySQL detaches the work
+	for _, when := range []string{"before the vote", "after the vote", "after a clerk's vote"} {
 		t.Run(when, func(t *testing.T) {
 			db, ctx, req := dialect.Database(t), t.Context(), sqltest.Request(1, "cancelled")
 			db.Do(`CREATE TABLE bookings (id INT PRIMARY KEY)`)

@@ -34,8 +34,7 @@ const (
 
 // ifAllowed are settings that need a privilege, or that some servers lack. See logsStatements for the first. With the second,
 // which MariaDB 11.6 turned on, work whose reads lock would fail at any row that has changed since its first read.
-// The third is MySQL's, which allows no temporary table in a transaction that is to be detached at its vote.
-var ifAllowed = []string{logRows, `SET SESSION innodb_snapshot_isolation = OFF`, `SET SESSION xa_detach_on_prepare = OFF`}
+var ifAllowed = []string{logRows, `SET SESSION innodb_snapshot_isolation = OFF`, stopDetaching}
 
 // sessions sets up each new connection.
 type sessions struct {
@@ -113,7 +112,12 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 		return err
 	}
 	c.wantsSingle = s.store.wantsSingle
-	return c.scan(ctx, `SELECT `+f.settingsDigest()+` LIMIT 1`, &c.settings)
+	var detaches bool
+	err = c.scan(ctx, `SELECT `+f.settingsDigest()+`, `+f.detaches+` LIMIT 1`, &c.settings, &detaches)
+	if err == nil && detaches {
+		return s.store.refuseDetaching(ctx)
+	}
+	return err
 }
 
 // characterSets are the arguments of checkCharacterSets, in a form that neither of them changes.

@@ -81,7 +81,7 @@ func (r *reading) steps(s *Store, of *survey) []step {
 	}
 	var count int64
 	return []step{
-		ask(`SELECT `+serverLife+`, CAST(CONCAT_WS(' ', `+f.engineRule+`, @@`+f.semiSync("enabled")+`) AS BINARY) AS settings, `+stages+`, `+s.serverColumn,
+		ask(`SELECT `+serverLife+`, CAST(CONCAT_WS(' ', `+f.surveyedSettings+`, @@`+f.semiSync("enabled")+`) AS BINARY) AS settings, `+stages+`, `+s.serverColumn,
 			&r.life, &r.settings, &r.sameStages, &r.server),
 		{text: `SHOW GLOBAL STATUS WHERE variable_name IN (` + migrationCounters + `)`, columns: []any{new(sql.RawBytes), &count}, each: func() { r.migrations += count }},
 	}

@@ -25,7 +25,8 @@ import (
 // A database is a kind of server, of which a service gets a private one in a folder of its own.
 type database struct {
 	driver, socket string
-	source         func(home string) string
+	source         func(home string) string // for the service, whose user has only the guide's privileges
+	admin          func(home string) string // for the audit's own statements
 	create, serve  func(home string) []string
 }
 
@@ -33,8 +34,9 @@ var postgreSQL = database{
 	driver: "pgx",
 	socket: ".s.PGSQL.5432",
 	source: func(home string) string { return "user=audit dbname=postgres host=" + home },
+	admin:  func(home string) string { return "user=admin dbname=postgres host=" + home },
 	create: func(home string) []string {
-		return []string{"initdb", "-N", "-U", "audit", "-A", "trust", home + "/data"}
+		return []string{"initdb", "-N", "-U", "admin", "-A", "trust", home + "/data"}
 	},
 	serve: func(home string) []string {
 		return []string{"postgres", "-D", home + "/data", "-k", home, "-h", "", "-c", "max_prepared_transactions=1000"}
@@ -49,12 +51,14 @@ var databases = map[string]database{
 	"mariadb": {
 		driver: "mysql",
 		socket: "socket",
-		source: func(home string) string { return "root@unix(" + home + "/socket)/test" },
+		source: func(home string) string { return "audit@unix(" + home + "/socket)/test" },
+		admin:  func(home string) string { return "root@unix(" + home + "/socket)/test" },
 		create: func(home string) []string {
 			return []string{"mariadb-install-db", "--no-defaults", "--datadir=" + home + "/data", "--auth-root-authentication-method=normal"}
 		},
 		serve: func(home string) []string {
-			return []string{"mariadbd", "--no-defaults", "--datadir=" + home + "/data", "--socket=" + home + "/socket", "--skip-networking", "--enforce_storage_engine=InnoDB"}
+			return []string{"mariadbd", "--no-defaults", "--datadir=" + home + "/data", "--socket=" + home + "/socket", "--skip-networking",
+				"--enforce_storage_engine=InnoDB", "--log-bin-trust-function-creators=ON"}
 		},
 	},
 }
@@ -81,10 +85,10 @@ func (r *rig) startDatabase(service string, d database) {
 		r.startServer(service, d)
 	}
 
-	statements := []string{
+	statements := append(r.serviceUser(d),
 		"CREATE TABLE stock (k varchar(16) PRIMARY KEY, n int)",
 		"CREATE TABLE ledger (tx text, payload varchar(128))", // no key, so that a second entry would show
-	}
+	)
 	if d.driver == "mysql" && !r.MySQL {
 		statements = append(statements, "CREATE DATABASE keelwright_crash_risk_accepted")
 	}
@@ -113,6 +117,7 @@ func (r *rig) startDatabase(service string, d database) {
 	}
 	db := d.connect(dir)
 	defer db.Close()
+	db.SetMaxOpenConns(1) // for SET ROLE
 	for _, statement := range statements {
 		_, err := db.Exec(statement)
 		must(err)
@@ -125,6 +130,28 @@ func (r *rig) startDatabase(service string, d database) {
 			r.addLink(replica, service)
 		}
 	}
+}
+
+// serviceUser returns the statements that make a service's user, with the privileges that the guides ask for.
+// In PostgreSQL that role owns the tables which the session makes next.
+func (r *rig) serviceUser(d database) []string {
+	if d.driver != "mysql" {
+		return []string{"CREATE ROLE audit LOGIN", "GRANT CREATE ON SCHEMA public TO audit", "SET ROLE audit"}
+	}
+	grants := []string{"SELECT, INSERT, UPDATE, DELETE, CREATE, TRIGGER ON test.*", "REFERENCES, PROCESS ON *.*"}
+	switch {
+	case r.MySQL:
+		grants = append(grants, "SHOW_ROUTINE, XA_RECOVER_ADMIN, REPLICATION CLIENT ON *.*", "SELECT ON performance_schema.*")
+	case r.Standbys:
+		grants = append(grants, "SELECT ON mysql.proc", "SLAVE MONITOR ON *.*")
+	default:
+		grants = append(grants, "SELECT ON mysql.proc")
+	}
+	statements := []string{"CREATE USER audit@localhost"}
+	for _, grant := range grants {
+		statements = append(statements, "GRANT "+grant+" TO audit@localhost")
+	}
+	return statements
 }
 
 func (r *rig) makeHome(dir string) {
@@ -152,7 +179,7 @@ func (r *rig) startServerIn(name, dir string, d database, options ...string) {
 }
 
 func (d database) connect(home string) *sql.DB {
-	db, err := sql.Open(d.driver, d.source(home))
+	db, err := sql.Open(d.driver, d.admin(home))
 	must(err)
 	db.SetMaxOpenConns(2)
 	return db

@@ -65,5 +65,5 @@ func (r *rig) sayCommand(home string, args []string) []string {
 		return append(said, "--init-file="+home+"/init.sql")
 	}
 	return append(said, "--mysqlx=OFF", "--plugin-load=semisync_source.so;semisync_replica.so", "--gtid-mode=ON", "--enforce-gtid-consistency=ON",
-		"--replica-parallel-workers=0", "--log-bin-trust-function-creators=ON")
+		"--replica-parallel-workers=0", "--xa-detach-on-prepare=OFF")
 }

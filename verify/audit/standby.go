@@ -31,7 +31,7 @@ func (r *rig) copyServer(service string, options ...string) standby {
 	name := fmt.Sprint(service, "-", len(r.servers))
 	s := standby{name, home(r.dir, name)}
 	r.makeHome(s.dir)
-	r.spawnTool(name, true, s.dir, append([]string{"pg_basebackup", "-h", home(r.dir, service), "-U", "audit", "-D", s.dir + "/data", "-c", "fast", "-N"}, options...))
+	r.spawnTool(name, true, s.dir, append([]string{"pg_basebackup", "-h", home(r.dir, service), "-U", "admin", "-D", s.dir + "/data", "-c", "fast", "-N"}, options...))
 	r.reap(name, patience)
 	return s
 }

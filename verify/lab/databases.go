@@ -62,7 +62,7 @@ func (r *run) startDatabases(context.Context) error {
 			return err
 		}
 		for _, set := range db.sets {
-			err = errors.Join(err, db.Create(databaseOf(set)), child.CreateStock(db.Address, databaseOf(set)))
+			err = errors.Join(err, db.CreateForService(databaseOf(set)), child.CreateStock(db.AsService(), databaseOf(set)))
 		}
 		return err
 	})
@@ -73,7 +73,7 @@ func (r *run) startDatabases(context.Context) error {
 	for _, db := range r.databases {
 		for _, set := range db.sets {
 			for _, user := range r.usersOf([]int{set.index}) {
-				r.setup.Databases[user] = db.DSN(databaseOf(set))
+				r.setup.Databases[user] = db.AsService().DSN(databaseOf(set))
 			}
 		}
 	}
@@ -96,7 +96,8 @@ func (db *database) startFilled() (err error) {
 		return err
 	}
 	for _, set := range db.sets {
-		err = errors.Join(err, db.Create(databaseOf(set)), child.FillStock(db.Address, databaseOf(set), set.Services, s.MostKeys()))
+		err = errors.Join(err, db.CreateForService(databaseOf(set)),
+			child.FillStock(db.AsService(), databaseOf(set), set.Services, s.MostKeys()))
 	}
 	return errors.Join(err, db.GrowLog(logMB))
 }
@@ -173,7 +174,7 @@ func (r *run) readDatabases(ctx context.Context) error {
 			return err
 		}
 		for _, set := range db.sets {
-			err = errors.Join(err, child.RecordFinalSQL(ctx, r.scenario.Cluster, db.Address, databaseOf(set), recorder))
+			err = errors.Join(err, child.RecordFinalSQL(ctx, r.scenario.Cluster, db.AsService(), databaseOf(set), recorder))
 		}
 		return errors.Join(err, recorder.Close())
 	})

@@ -31,12 +31,12 @@ func (d *Dialect) Parts(b *testing.B) {
 }
 
 func (d *Dialect) parts(b *testing.B, server *localdb.Server) {
-	Check(b, server.Create("bench"))
+	Check(b, server.CreateForService("bench"))
 	db, err := server.Open("bench")
 	Check(b, err)
 	_, err = db.Exec(countsTable)
 	Check(b, errors.Join(err, db.Close()))
-	store, err := d.Open(b.Context(), server.DSN("bench"))
+	store, err := d.Open(b.Context(), server.AsService().DSN("bench"))
 	Check(b, err)
 	defer store.Close()
 

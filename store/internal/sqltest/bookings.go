@@ -17,6 +17,7 @@ import (
 // with what the clients were told, and no lock may be left.
 func (d *Dialect) BookingsStayWholeAcrossAFailover(t *testing.T) {
 	const clients, enough = 8, 100
+	d = d.AsService()
 	pair := d.Pair(t)
 	yard, billing := pair.Database(t), d.Database(t)
 	stores := []keelwright.Store{billing.replica()}

@@ -19,7 +19,7 @@ import (
 
 // Run runs the public suite and the cases here.
 func (d *Dialect) Run(t *testing.T) {
-	storetest.RunShared(t, func(t *testing.T) storetest.Shared { return d.Database(t).Store() })
+	storetest.RunShared(t, func(t *testing.T) storetest.Shared { return d.AsService().Database(t).Store() })
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) { c.run(t.Context(), t, d.Database(t)) })
 	}

@@ -110,7 +110,7 @@ func (p Pair) Database(t *testing.T) *Database { return p.dialect.databaseOn(t, 
 // Promoted is the same database on the standby.
 func (p Pair) Promoted(db *Database) *Database {
 	moved := *db
-	moved.server, moved.DSN = p.Standby, p.Standby.DSN(db.name)
+	moved.server, moved.DSN = p.Standby, db.dialect.dsn(p.Standby.Address, db.name)
 	var err error
 	moved.DB, err = p.Standby.Open(db.name)
 	Check(db.t, err)

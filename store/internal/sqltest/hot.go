@@ -15,6 +15,7 @@ import (
 // CallersWhoWantTheSameRowsAllCommit has sixteen callers book one row at each of two services.
 func (d *Dialect) CallersWhoWantTheSameRowsAllCommit(t *testing.T) {
 	const callers, each = 16, 3
+	d = d.AsService()
 	ops := []keelwright.Op{{Service: "port", Payload: []byte("k")}, {Service: "yard", Payload: []byte("k")}}
 	whole := func(ctx context.Context, c *keelwright.Client) error {
 		_, err := c.Commit(ctx, ops...)

@@ -22,7 +22,7 @@ type claim struct {
 // off, the waits for it are cancelled, and the primary crashes. The standby must bear out all they said.
 func (d *Dialect) AFailoverUnderLoadKeepsEveryClaim(t *testing.T) {
 	const workers, enough = 8, 200
-	pair := d.Pair(t)
+	pair := d.AsService().Pair(t)
 	db := pair.Database(t)
 	replicas := []Store{db.replica(), db.replica()}
 	ctx, stop := context.WithCancel(t.Context())

@@ -41,7 +41,24 @@ type Dialect struct {
 	// between them. It stops the next part there by other means, and returns once that has stopped.
 	Stall func(db *Database, prepare func()) (resume func())
 
-	server func() (*localdb.Server, error)
+	server    func() (*localdb.Server, error)
+	asService bool
+}
+
+// AsService returns a dialect whose stores connect as the guides' user, and not as the server's administrator.
+// A test's own statements still run as the administrator.
+func (d *Dialect) AsService() *Dialect {
+	copied := *d
+	copied.asService = true
+	return &copied
+}
+
+// dsn is the connection string of a store.
+func (d *Dialect) dsn(at localdb.Address, database string) string {
+	if d.asService {
+		at = at.AsService()
+	}
+	return at.DSN(database)
 }
 
 // databases numbers those of all tests, some of which are parallel.
@@ -80,7 +97,7 @@ func (d *Dialect) OfVersion(t *testing.T, version string) *Dialect {
 
 func (d *Dialect) apart(t *testing.T, programs string, settings ...string) *Dialect {
 	t.Parallel()
-	return &Dialect{Kind: d.Kind, Open: d.Open, Prepare: d.Prepare, Commit: d.Commit, Stall: d.Stall,
+	return &Dialect{Kind: d.Kind, Open: d.Open, Prepare: d.Prepare, Commit: d.Commit, Stall: d.Stall, asService: d.asService,
 		server: sync.OnceValues(func() (*localdb.Server, error) {
 			server, err := localdb.NewFrom(programs, d.Kind, settings...)
 			if err == nil {
@@ -135,8 +152,12 @@ func (d *Dialect) Database(t *testing.T) *Database {
 
 func (d *Dialect) databaseOn(t *testing.T, server *localdb.Server) *Database {
 	db := &Database{t: t, dialect: d, server: server, name: fmt.Sprint("test", databases.Add(1))}
-	Check(t, server.Create(db.name))
-	db.DSN = server.DSN(db.name)
+	create := server.Create
+	if d.asService {
+		create = server.CreateForService
+	}
+	Check(t, create(db.name))
+	db.DSN = d.dsn(server.Address, db.name)
 	var err error
 	db.DB, err = server.Open(db.name)
 	Check(t, err)
@@ -184,7 +205,7 @@ func (db *Database) Proxy() (_ *localdb.Proxy, dsn string) {
 	proxy, err := localdb.NewProxy(db.server.Address)
 	Check(db.t, err)
 	db.t.Cleanup(func() { Check(db.t, proxy.Close()) })
-	return proxy, proxy.DSN(db.name)
+	return proxy, db.dialect.dsn(proxy.Address, db.name)
 }
 
 func (db *Database) open(dsn string) storetest.Shared {
