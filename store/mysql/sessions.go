@@ -82,7 +82,7 @@ func (s sessions) Connect(ctx context.Context) (driver.Conn, error) {
 
 func (s sessions) setUp(ctx context.Context, c *session) error {
 	var connection, results string
-	if err := c.scan(ctx, `SELECT `+characterSets+` LIMIT 1`, &connection, &results); err != nil {
+	if err := scan(ctx, c.driverConn, `SELECT `+characterSets+` LIMIT 1`, &connection, &results); err != nil {
 		return err
 	}
 	if err := checkCharacterSets(connection, results); err != nil {
@@ -95,7 +95,7 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 	}
 	f := s.store.flavor
 	var level string
-	err := c.scan(ctx, fmt.Sprintf(`SELECT CONNECTION_ID(), CONCAT('sql_select_limit = ', @@sql_select_limit, ', sql_big_selects = ', @@sql_big_selects + 0),
+	err := scan(ctx, c.driverConn, fmt.Sprintf(`SELECT CONNECTION_ID(), CONCAT('sql_select_limit = ', @@sql_select_limit, ', sql_big_selects = ', @@sql_big_selects + 0),
 		 @@%s, @@global.%[1]s LIMIT 1`, f.isolation), &c.id, &c.limits, &level, &c.serversLevel)
 	if err != nil {
 		return err
@@ -113,7 +113,7 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 	}
 	c.wantsSingle = s.store.wantsSingle
 	var detaches bool
-	err = c.scan(ctx, `SELECT `+f.settingsDigest()+`, `+f.detaches+` LIMIT 1`, &c.settings, &detaches)
+	err = scan(ctx, c.driverConn, `SELECT `+f.settingsDigest()+`, `+f.detaches+` LIMIT 1`, &c.settings, &detaches)
 	if err == nil && detaches {
 		return s.store.refuseDetaching(ctx)
 	}
@@ -134,8 +134,8 @@ func checkCharacterSets(connection, results string) (err error) {
 }
 
 // scan reads the one row of a query, before package sql has the connection.
-func (c *session) scan(ctx context.Context, query string, columns ...any) error {
-	rows, err := c.driverConn.QueryContext(ctx, query, nil)
+func scan(ctx context.Context, conn driverConn, query string, columns ...any) error {
+	rows, err := conn.QueryContext(ctx, query, nil)
 	if err != nil {
 		return err
 	}

@@ -117,6 +117,11 @@ func (p *Pair) Heal() error {
 // FailOver crashes the primary, and promotes the standby once it has applied all that it received.
 func (p *Pair) FailOver() error {
 	p.Primary.Kill()
+	return p.Promote()
+}
+
+// Promote leaves the old primary as it is.
+func (p *Pair) Promote() error {
 	if p.Standby.Kind == Postgres {
 		if err := p.Heal(); err != nil {
 			return err

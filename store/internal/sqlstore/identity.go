@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -31,7 +32,8 @@ type Anchor struct {
 	mark     atomic.Pointer[keelwright.Epoch]
 
 	mu        sync.Mutex
-	run       string // of the server that the last new connection reached
+	run       string    // of the server that the last new connection reached
+	reachedAt time.Time // when the first of them did
 	failovers atomic.Uint64
 }
 
@@ -65,7 +67,16 @@ func (a *Anchor) reached(run string) {
 	if a.run != "" && a.run != run {
 		a.FailedOver()
 	}
-	a.run = run
+	if a.run != run {
+		a.run, a.reachedAt = run, time.Now()
+	}
+}
+
+// Reached returns the time at which a connection first led to the server that the latest did.
+func (a *Anchor) Reached() time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.reachedAt
 }
 
 // A ProbeSyntax is what a [Probe] needs of its database's SQL.
