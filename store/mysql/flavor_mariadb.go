@@ -72,7 +72,10 @@ var mariaDB = &flavor{
 	queryID:          "query_id",
 	lastStatement:    "query_id, time_ms",
 	routines:         `SELECT 'routine', db, name, COALESCE(body_utf8, '') FROM mysql.proc WHERE db <> 'sys'`,
-	require:          requireOfMariaDB,
+	tableStamps: `SELECT table_id FROM information_schema.innodb_sys_tables
+		WHERE BINARY SUBSTRING_INDEX(name, '/', 1) = BINARY CONVERT(DATABASE() USING filename)
+		AND SUBSTRING_INDEX(name, '/', -1) IN ` + stampedTables + ` ORDER BY name`,
+	require: requireOfMariaDB,
 }
 
 func signalIf(condition string) string {

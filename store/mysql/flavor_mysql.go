@@ -77,6 +77,10 @@ var mySQL = &flavor{
 		(sqlstore.StallLimit - sqlstore.IdleLimit).Milliseconds()),
 	routines: `SELECT 'routine', routine_schema, routine_name, COALESCE(routine_definition, '') FROM information_schema.routines
 		WHERE routine_schema <> 'sys'`,
+	// To ask for InnoDB's table ids would wait for any migration on the server.
+	tableStamps: `SELECT CONCAT_WS(' ', UNIX_TIMESTAMP(create_time), space) FROM information_schema.tables
+		LEFT JOIN information_schema.innodb_tablespaces_brief ON name = CONCAT(table_schema, '/', table_name)
+		WHERE table_schema = DATABASE() AND table_name IN ` + stampedTables + ` ORDER BY table_name`,
 	require: requireOfMySQL,
 }
 

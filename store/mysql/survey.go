@@ -26,6 +26,7 @@ type survey struct {
 	risk    error             // likewise, but it does not stop [Open]; see errCrashRisk
 	fragile map[string]string // by quoted name, the tables that a prepared transaction would spoil, and how
 	code    code
+	stamp   string // see stampedTables
 
 	hasLongFormat bool // which is then its risk
 
@@ -60,7 +61,8 @@ type version struct {
 	migrations int64
 }
 
-const migrationCounters = `'COM_CREATE_TABLE', 'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_CREATE_INDEX', 'COM_DROP_INDEX',
+const migrationCounters = `'COM_CREATE_TABLE', 'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_TRUNCATE',
+		'COM_CREATE_INDEX', 'COM_DROP_INDEX',
 		'COM_CREATE_VIEW', 'COM_DROP_VIEW', 'COM_CREATE_DB', 'COM_DROP_DB', 'COM_CREATE_TRIGGER', 'COM_DROP_TRIGGER',
 		'COM_CREATE_PROCEDURE', 'COM_DROP_PROCEDURE', 'COM_CREATE_FUNCTION', 'COM_DROP_FUNCTION', 'COM_CREATE_PACKAGE_BODY', 'COM_DROP_PACKAGE_BODY',
 		'COM_DROP_PACKAGE', 'COM_GRANT', 'COM_GRANT_ROLE', 'COM_REVOKE', 'COM_REVOKE_ROLE', 'COM_REVOKE_ALL',
@@ -123,6 +125,9 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	r.read(`SELECT DATABASE(), CURRENT_USER()`, []any{&r.database, &r.user}, func() {})
 	r.noteRunning(last, s.busyLock("id"))
 	r.checkRequirements()
+	if s.surveyed.Load() == nil {
+		r.checkMayKeepFormat()
+	}
 	r.checkEngines()
 	if r.holds(neverSyncs) {
 		r.refuse("the server does not sync its files, so a power cut could lose a vote"+restart, "innodb_flush_method = O_DIRECT")
@@ -138,12 +143,14 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	}
 	r.checkLocksShow()
 	r.readCode()
+	r.stamp = r.readStamp()
 	if r.unfit = errors.Join(r.problems...); r.err != nil {
 		return nil, r.err
 	}
 	if now.readOnly { // a new connection may reach the new primary
 		retire(conn)
 	}
+	s.anchor.NoteStamp(&s.stamp, r.stamp)
 	s.surveyed.Store(r.survey)
 	return r.survey, nil
 }

@@ -60,8 +60,8 @@ var ways = []struct {
 	options []keelwright.TxOption
 	run     func(ctx context.Context, db *sql.DB, key string) error
 }{
-	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 11, RoundTrips: 4, Flushes: 2}},
-	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 11, RoundTrips: 3, Flushes: 2}},
+	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 12, RoundTrips: 4, Flushes: 2}},
+	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 12, RoundTrips: 3, Flushes: 2}},
 	{name: "steps", limit: sqltest.Cost{Statements: 12, RoundTrips: 4, Flushes: 2}, run: twoSteps},
 	{name: "steps at a store that also takes joined calls", limit: sqltest.Cost{Statements: 14, RoundTrips: 5, Flushes: 2}, run: twoSteps},
 	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 16, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {

@@ -41,6 +41,7 @@ func (s *Store) findHeld(ctx context.Context, q sqlstore.Question) (found sqlsto
 	b.Queue(raiseHeldRegisters, keys, stems, []string{q.Raise.Promised}, []string{q.Raise.Accepted})
 	var abandoned bool
 	s.queueReadHeld(&b, keys, stems, func(_ keelwright.Part, row sqlstore.Finding, is bool) { found, abandoned = row, is })
+	s.queueStamp(&b, &s.stamps.register, readRegisterStamp)
 	err := s.durably(ctx, &b)
 	if err == nil && abandoned {
 		s.reject(ctx, q.Part)
@@ -143,6 +144,7 @@ func (s *Store) inspect(ctx context.Context, questions []sqlstore.Question) ([]s
 		states[part], fenced[part] = sqlstore.Unheld(vetoed != nil, vetoed != nil && *vetoed, forgotten), vetoed != nil
 		return nil
 	})
+	s.queueStamp(&b, &s.stamps.register, readRegisterStamp)
 	if err := s.durably(ctx, &b); err != nil {
 		return nil, err
 	}

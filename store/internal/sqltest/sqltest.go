@@ -164,6 +164,9 @@ func (d *Dialect) databaseOn(t *testing.T, server *localdb.Server) *Database {
 	db.SetMaxIdleConns(0) // a crash would break them
 	t.Cleanup(func() { Check(t, db.Close()) })
 	db.Do(countsTable)
+	if d.asService && d.Kind == localdb.Postgres { // the reservation store adds triggers to it
+		db.Do(`ALTER TABLE counts OWNER TO ` + localdb.ServiceUser)
+	}
 	return db
 }
 

@@ -6,3 +6,6 @@ func (s *Store) Queued() int {
 	defer s.batcher.mu.Unlock()
 	return len(s.batcher.finishing) + len(s.batcher.beginning)
 }
+
+// Failovers is the count that the store gives its service.
+func (s *Store) Failovers() uint64 { return s.program.anchor.Failovers() }
