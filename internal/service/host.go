@@ -46,6 +46,9 @@ type openWork = steps.Holder[api.Work]
 
 // begin returns the work in a holder, which the first caller begins.
 func (h *Host) begin(ctx context.Context, w *openWork, service string, info api.WorkInfo) (api.Work, error) {
+	if err := h.p.refusal(); err != nil {
+		return nil, err
+	}
 	if err := h.p.failovers.awaitCheck(ctx); err != nil {
 		return nil, err
 	}

@@ -127,5 +127,19 @@ func (p *Participant) onRival(b protocol.Binding, final bool) {
 // stopForWrongStore logs the reason too, since a service that was begun with Start may never ask for it.
 func (p *Participant) stopForWrongStore(err error) {
 	p.logger.Error("the participant has stopped", "err", err)
+	p.refused.Store(true)
 	p.stop(err)
+}
+
+// errRefused leaves out the reason, whose generation is for the operator and not for callers.
+var errRefused = fmt.Errorf("%w, so the service has stopped, and nothing was done: its log says how to go on",
+	api.ErrWrongStore)
+
+// refusal is nil until the store has been refused. From then on it is the answer to every use of the store, in a
+// transaction or not: a write would be lost when the right store is served, and a read could deny a commit.
+func (p *Participant) refusal() error {
+	if p.refused.Load() {
+		return errRefused
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,7 +21,7 @@ func (h *Host) Join(ctx context.Context, key steps.Key, nonce uint64, first bool
 	for giveUpAt := h.now() + steps.WaitForRoom(first); ; {
 		switch entered, _, err := h.enter(key, nonce, 0, steps.Route{}); {
 		case err == steps.ErrEnded:
-			return nil, api.ErrWorkEnded
+			return nil, cmp.Or(h.p.refusal(), api.ErrWorkEnded)
 		case err != nil || h.findRoom(entered, key, first):
 			return entered, err
 		case h.now() >= giveUpAt:
@@ -40,6 +41,9 @@ func (h *Host) Begin(ctx context.Context, call *OpenCall, service string, info a
 		work, err = h.begin(ctx, call.Work, service, info)
 		return err
 	})
+	if err != nil {
+		err = cmp.Or(h.p.refusal(), err) // which a caller must not take for a conflict
+	}
 	return work, err
 }
 

@@ -87,6 +87,7 @@ type Participant struct {
 
 	tag       identity.ClusterTag
 	storeID   atomic.Uint64   // once the store has been claimed
+	refused   atomic.Bool     // see refusal
 	tenure    identity.Tenure // read before then, and not changed
 	verdicts  Verdicts        // likewise, or nil
 	failovers failovers

@@ -63,6 +63,9 @@ func (r *Recorder) Record(ctx context.Context) error {
 	}
 }
 
+// Refusal comes before a write. It is nil until the store has been refused.
+func (r *Recorder) Refusal() error { return r.p.refusal() }
+
 // answer ends a turn.
 func (r *Recorder) answer() {
 	for len(r.waiting) > 0 && r.waiting[0].number <= r.p.machine.OnRecord() {

@@ -45,3 +45,6 @@ func (s *Service) IsShard() bool { return s.host.IsShard() }
 func (s *Service) AwaitGuard(ctx context.Context) error {
 	return s.participant.sharding.AwaitGuard(ctx)
 }
+
+// Refusal comes before any use of the store outside a transaction. It is nil until the store has been refused.
+func (s *Service) Refusal() error { return s.participant.refusal() }

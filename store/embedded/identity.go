@@ -46,6 +46,14 @@ func (db *DB) ServedBy(services []string, by *service.Recorder) {
 	}
 }
 
+// refusal comes before an update. It is nil unless the last service to serve that name was refused this store.
+func (db *DB) refusal(name string) error {
+	if by, served := db.recorders.Load(protocol.WholeService(name)); served {
+		return by.(*service.Recorder).Refusal()
+	}
+	return nil
+}
+
 // putOnRecord follows an update.
 func (db *DB) putOnRecord(ctx context.Context, name string) error {
 	by, served := db.recorders.Load(protocol.WholeService(name))

@@ -45,3 +45,32 @@ func TestUpdateRefusesTheContextOfATransaction(t *testing.T) {
 		t.Errorf("the count is %d, %v, want only the update from outside", n, err)
 	}
 }
+
+// The service has another store, which is the control.
+func TestARefusedStoreTakesNoUpdate(t *testing.T) {
+	cluster, ctx := keelwrighttest.New(t), t.Context()
+	var stores [2]*embedded.DB
+	for i := range stores {
+		db, err := embedded.Open(t.TempDir(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		stores[i] = db
+		t.Cleanup(func() { db.Close() })
+	}
+	right, wrong := stores[0], stores[1]
+	add := func(tx *embedded.Tx) error { return tx.Add("aurora", 1) }
+	cluster.Serve(right, "vessel")
+	if err := right.Update(ctx, "vessel", add); err != nil {
+		t.Fatal(err)
+	}
+	if err := keelwright.Serve(ctx, cluster.ServiceProfile("vessel"), wrong); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Fatalf("Serve = %v", err)
+	}
+	if err := wrong.Update(ctx, "vessel", add); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Errorf("Update = %v, want ErrWrongStore", err)
+	}
+	if n, err := wrong.Count("vessel", "aurora"); n != 0 || err != nil {
+		t.Errorf("the count is %d, %v", n, err)
+	}
+}

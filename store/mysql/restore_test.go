@@ -70,3 +70,7 @@ func TestOpenPutsTheTriggerBackAfterARestore(t *testing.T) {
 		wantUnseenRestoresRefused(t, db)
 	}
 }
+
+func TestARefusedStoreTakesNoStatement(t *testing.T) {
+	dialect.ARefusedStoreTakesNoStatement(t, mysql.OpenDB)
+}

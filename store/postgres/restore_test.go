@@ -76,3 +76,7 @@ func TestEveryCallThatRestsOnTheTablesNoticesARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedStoreTakesNoStatement(t *testing.T) {
+	dialect.ARefusedStoreTakesNoStatement(t, postgres.OpenDB)
+}

@@ -1,0 +1,101 @@
+package sqltest
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
+	"github.com/keelwright/keelwright/middleware/kwhttp"
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
+)
+
+// ARefusedStoreTakesNoStatement exchanges a store's identity under its service. The control is everything before that.
+func (d *Dialect) ARefusedStoreTakesNoStatement(t *testing.T, open OpenDB) {
+	cluster, outside, ctx := keelwrighttest.New(t), d.AsService().Database(t), keelwright.Outside(t.Context())
+	profile, err := os.ReadFile(cluster.ServiceProfile("vessel"))
+	Check(t, err)
+	db, service, err := open(ctx, outside.DSN, keelwright.WithProfile(profile))
+	Check(t, err)
+	defer db.Close()
+	cluster.Await("vessel")
+	const write = `UPDATE counts SET n = n + 1 WHERE k = 'k'`
+	outside.Do(`INSERT INTO counts VALUES ('k', 0)`)
+	exec := func(ctx context.Context) error {
+		_, err := db.ExecContext(ctx, write)
+		return err
+	}
+	prepared, err := db.PrepareContext(ctx, write)
+	Check(t, err)
+	uses := map[string]func() error{
+		"a write": func() error { return exec(ctx) },
+		"a read":  func() error { return db.QueryRowContext(ctx, `SELECT n FROM counts`).Scan(new(int)) },
+		"Ping":    func() error { return db.PingContext(ctx) },
+		"a prepared statement": func() error {
+			_, err := prepared.ExecContext(ctx)
+			return err
+		},
+	}
+	joins := map[string]func(context.Context) error{"Run's own statement": exec, "a joined call": serveJoined(t, service, exec)}
+	for _, use := range uses {
+		Check(t, use())
+	}
+	for _, join := range joins {
+		_, err := cluster.Client().Run(t.Context(), join, keelwright.ReadYourWrites())
+		Check(t, err)
+	}
+	begun, err := db.BeginTx(ctx, new(sql.TxOptions))
+	Check(t, err)
+	_, err = begun.ExecContext(ctx, write)
+	Check(t, err)
+	uses["the commit of an earlier transaction"] = begun.Commit
+
+	outside.Do(`UPDATE keelwright_floor SET below = ` + outside.bytes(sqlstore.IdentityRow(2)) +
+		` WHERE series = ` + outside.bytes(sqlstore.IdentitySeries))
+	if err := service.Wait(); !errors.Is(err, keelwright.ErrWrongStore) {
+		t.Fatalf("the service ended with %v", err)
+	}
+	for name, use := range uses {
+		if err := use(); !errors.Is(err, keelwright.ErrWrongStore) {
+			t.Errorf("%s returned %v, want ErrWrongStore", name, err)
+		}
+	}
+	for name, join := range joins {
+		_, err := cluster.Client().Run(t.Context(), join)
+		if err == nil || errors.Is(err, keelwright.ErrConflict) || !strings.Contains(err.Error(), keelwright.ErrWrongStore.Error()) {
+			t.Errorf("with %s, Run returned %v, want ErrWrongStore's text and no conflict", name, err)
+		} else if name == "a joined call" && !strings.Contains(err.Error(), "503") {
+			t.Errorf("Run returned %v, want the status 503", err)
+		}
+	}
+	outside.WantTotal(4)
+}
+
+// serveJoined serves some work over HTTP, and returns the function that calls it.
+func serveJoined(t *testing.T, service *keelwright.Service, work func(context.Context) error) func(context.Context) error {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := kwhttp.Join(r, work); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	}))
+	kwhttp.Install(server.Config, service)
+	server.Start()
+	t.Cleanup(server.Close)
+	return func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, server.URL, nil)
+		if err != nil {
+			return err
+		}
+		response, err := kwhttp.Client("vessel").Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+}
