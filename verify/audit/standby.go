@@ -47,6 +47,7 @@ func (r *rig) addStandby(service string) standby {
 	onServer(postgreSQL, primary, "ALTER SYSTEM SET synchronous_commit = local", "ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
 	s := r.copyServer(service, "-R")
 	onServer(postgreSQL, primary, "SET synchronous_commit = local; CREATE TABLE IF NOT EXISTS keelwright_standby (address text PRIMARY KEY); "+
+		"GRANT pg_read_all_stats TO audit; "+
 		"GRANT SELECT ON keelwright_standby TO PUBLIC; INSERT INTO keelwright_standby VALUES ('"+s.dir+":5432')")
 	r.startCopy(s)
 	r.awaitRow(postgreSQL, primary, s.name+" to be synchronous", "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'")

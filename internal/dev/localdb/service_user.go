@@ -17,21 +17,25 @@ func (s *Server) CreateForService(database string) error {
 	if err := s.Create(database); err != nil {
 		return err
 	}
-	return s.do(s.Kind.ServiceGrants(database, s.standby != "")...)
+	return s.do(s.Kind.serviceGrants(database, s.standby != "")...)
 }
 
-// ServiceGrants returns the statements with which an administrator makes [ServiceUser], if that has not been done, and
+// serviceGrants returns the statements with which an administrator makes [ServiceUser], if that has not been done, and
 // gives it the guide's privileges in a database. In PostgreSQL they cover the tables that the administrator makes later.
-func (k Kind) ServiceGrants(database string, hasStandby bool) []string {
+func (k Kind) serviceGrants(database string, hasStandby bool) []string {
 	if k == Postgres {
 		later := "ALTER DEFAULT PRIVILEGES IN SCHEMA " + database
-		return []string{
+		statements := []string{
 			fmt.Sprintf(`DO $$ BEGIN CREATE ROLE %s LOGIN;
 				EXCEPTION WHEN duplicate_object OR unique_violation THEN NULL; END $$`, ServiceUser),
 			"GRANT USAGE, CREATE ON SCHEMA " + database + " TO " + ServiceUser,
 			later + " GRANT SELECT, INSERT, UPDATE, DELETE ON TABLES TO " + ServiceUser,
 			later + " GRANT USAGE ON SEQUENCES TO " + ServiceUser,
 		}
+		if hasStandby {
+			statements = append(statements, "GRANT pg_read_all_stats TO "+ServiceUser)
+		}
+		return statements
 	}
 	grants := []string{"SELECT, INSERT, UPDATE, DELETE, CREATE, TRIGGER ON " + database + ".*", "REFERENCES, PROCESS ON *.*"}
 	switch {
