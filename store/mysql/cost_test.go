@@ -132,16 +132,19 @@ func TestAPartCostsNoMoreBesideManyTables(t *testing.T) {
 func TestNoPartReadsTheCatalog(t *testing.T) {
 	db, n := dialect.Apart(t, "log_output=TABLE").Database(t), 0
 	db.Do(`CREATE TABLE audit (k TEXT)`, `CREATE TRIGGER audited AFTER INSERT ON counts FOR EACH ROW INSERT INTO audit VALUES (NEW.k)`)
-	readings := func(part func(int), parts int) int64 {
-		db.Do(`TRUNCATE mysql.general_log`, `SET GLOBAL general_log = ON`)
+	var before int64 // to empty the log would count as a migration
+	readings := func(part func(int), parts int) (more int64) {
+		db.Do(`SET GLOBAL general_log = ON`)
 		for range parts {
 			n++
 			part(n)
 		}
 		db.Do(`SET GLOBAL general_log = OFF`)
-		return db.Number(`SELECT COUNT(*) FROM mysql.general_log
+		all := db.Number(`SELECT COUNT(*) FROM mysql.general_log
 			WHERE argument RLIKE 'mysql[.]proc|SHOW (CREATE|GRANTS)|_schema[.](?!global_status|session_status|user_variables|processlist` +
 			either(``, `|replication_applier|metadata_locks|data_lock_waits|threads|events_errors|events_statements_current|events_statements_summary_by_digest|setup_instruments|setup_consumers`) + `)'`)
+		more, before = all-before, all
+		return more
 	}
 	for name, serve := range interfaces {
 		t.Run(name, func(t *testing.T) {

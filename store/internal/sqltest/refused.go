@@ -52,7 +52,7 @@ func (d *Dialect) ARefusedStoreTakesNoStatement(t *testing.T, open OpenDB) {
 	}
 	begun, err := db.BeginTx(ctx, new(sql.TxOptions))
 	Check(t, err)
-	_, err = begun.ExecContext(ctx, write)
+	_, err = begun.ExecContext(ctx, `INSERT INTO counts VALUES ('late', 1)`)
 	Check(t, err)
 	uses["the commit of an earlier transaction"] = begun.Commit
 
