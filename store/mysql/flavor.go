@@ -61,7 +61,7 @@ type flavor struct {
 	detaches         string // the session gives up its transaction at the vote; see errDetaches
 	// These are of a row of information_schema.processlist; see noteRunning and endStalled.
 	queryID, lastStatement string
-	tableStamps            string // a query for something of each of stampedTables that changes if it is emptied or replaced
+	tableStamps            string // a query for the stamp of each of stampedTables
 	routines               string // a query for readCode
 	// require makes the part of a survey that is only this flavor's, and returns the grants that are missing.
 	require func(*surveyor) (grants []string)

@@ -13,8 +13,9 @@ func (s *Store) warnOfLogReaders(ctx context.Context, readers int) error {
 	err := s.outcomes.QueryRowContext(ctx, `SHOW GLOBAL STATUS LIKE '`+s.flavor.semiSync("clients")+`'`).
 		Scan(new(string), &standbys)
 	if err == nil && readers > standbys {
-		slog.WarnContext(ctx, "something other than a semi-synchronous standby reads the binary log, which has the rows "+
-			"of aborted transactions. A replica undoes those, but change data capture and online schema changes may not",
+		slog.WarnContext(ctx, "something other than a semi-synchronous standby reads the binary log, "+
+			"which has the rows of aborted transactions. A replica undoes those, "+
+			"but change data capture and online schema changes may not",
 			"readers", readers-standbys, "fix", "feed other systems from the outbox's relay; see docs/guides/mariadb.md")
 	}
 	return err

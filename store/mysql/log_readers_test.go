@@ -24,7 +24,8 @@ func TestAnAbortedPartIsInTheBinaryLogAndInNoTable(t *testing.T) {
 	sqltest.Check(t, err)
 	log, err := os.ReadFile(files[len(files)-1])
 	sqltest.Check(t, err)
-	if _, after, logged := strings.Cut(string(log), sqltest.Row(req)); !logged || !strings.Contains(after, "XA ROLLBACK") {
+	_, after, logged := strings.Cut(string(log), sqltest.Row(req))
+	if !logged || !strings.Contains(after, "XA ROLLBACK") {
 		t.Errorf("the log has the aborted row: %t, and should have it with an XA ROLLBACK after it", logged)
 	}
 }

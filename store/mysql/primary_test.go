@@ -45,7 +45,9 @@ func TestThePoolDeniesNoConfirmedWriteAfterASwitchover(t *testing.T) {
 			t.Errorf("%s has denied the write", name)
 		}
 	}
-	sqltest.Eventually(t, "the pool reads the new primary", func() bool { return readers["the pool"]().Scan(&rows) == nil })
+	sqltest.Eventually(t, "the pool reads the new primary", func() bool {
+		return readers["the pool"]().Scan(&rows) == nil
+	})
 	if rows != 1 {
 		t.Errorf("the pool reads %d rows, want 1", rows)
 	}

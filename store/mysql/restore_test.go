@@ -47,13 +47,15 @@ func TestTablesOfFormat4AreMigratedWhileAPartIsHeld(t *testing.T) {
 	db.Do(`SET GLOBAL log_bin_trust_function_creators = OFF`) // which was needed only once
 	db.Store()
 	next := sqltest.Request(2, "k")
-	sqltest.Check(t, errors.Join(running.Commit(ctx, held.Part), running.Prepare(ctx, next), running.Commit(ctx, next.Part)))
+	sqltest.Check(t, running.Commit(ctx, held.Part))
+	sqltest.Check(t, errors.Join(running.Prepare(ctx, next), running.Commit(ctx, next.Part)))
 	db.WantTotal(2)
 	wantUnseenRestoresRefused(t, db)
 }
 
 func TestAnAdministratorMayMakeTheTablesAndTheirTrigger(t *testing.T) {
-	db := dialect.AsService().Apart(t, "log_bin=binlog", "sync_binlog=1", "log_bin_trust_function_creators=OFF").Database(t)
+	settings := []string{"log_bin=binlog", "sync_binlog=1", "log_bin_trust_function_creators=OFF"}
+	db := dialect.AsService().Apart(t, settings...).Database(t)
 	wantRefusal(t, db.DSN, "mysql.Schema")
 	db.Do(strings.Split(mysql.Schema, ";")...)
 	db.Store()

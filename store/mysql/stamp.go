@@ -17,7 +17,7 @@ const stampedTables = `('keelwright_claim', 'keelwright_fence', 'keelwright_floo
 
 const keepFormat = `CREATE TRIGGER IF NOT EXISTS keelwright_format_kept BEFORE DELETE ON keelwright_format FOR EACH ROW
 	SIGNAL SQLSTATE '45000'
-	SET MESSAGE_TEXT = 'A service would not notice a restore by DELETE or REPLACE: use TRUNCATE or DROP TABLE on its keelwright_ tables'`
+	SET MESSAGE_TEXT = 'Keelwright would not notice a restore by DELETE or REPLACE: use TRUNCATE or DROP TABLE'`
 
 // keptTable is the table that has the trigger, or empty. A trigger goes with a table that is renamed.
 const keptTable = `COALESCE((SELECT event_object_table FROM information_schema.triggers
@@ -54,7 +54,7 @@ func (s *Store) migrate(ctx context.Context) error {
 		_, err = s.outcomes.ExecContext(ctx, keepFormat)
 	}
 	if err == nil && version < format {
-		_, err = s.outcomes.ExecContext(ctx, fmt.Sprintf(`UPDATE keelwright_format SET version = %d WHERE version < %[1]d`, format))
+		_, err = s.change(ctx, `UPDATE keelwright_format SET version = %d WHERE version < %[1]d`, format)
 	}
 	if err != nil {
 		return fmt.Errorf("bringing the store's tables to format %d, which adds a trigger: %w", format, err)

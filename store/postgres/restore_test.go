@@ -62,7 +62,8 @@ func TestEveryCallThatRestsOnTheTablesNoticesARestore(t *testing.T) {
 				_, err := store.Identity(ctx, 1)
 				sqltest.Check(t, err)
 				backup := db.Backup()
-				db.Do(`VACUUM FULL keelwright_floor, keelwright_register`, `VACUUM FREEZE keelwright_floor, keelwright_register`)
+				db.Do(`VACUUM FULL keelwright_floor, keelwright_register`,
+					`VACUUM FREEZE keelwright_floor, keelwright_register`)
 				err = call(ctx, store, func() {
 					if restored {
 						sqltest.Check(t, backup.Restore(sqltest.ByDeleting))

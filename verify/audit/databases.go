@@ -57,8 +57,8 @@ var databases = map[string]database{
 			return []string{"mariadb-install-db", "--no-defaults", "--datadir=" + home + "/data", "--auth-root-authentication-method=normal"}
 		},
 		serve: func(home string) []string {
-			return []string{"mariadbd", "--no-defaults", "--datadir=" + home + "/data", "--socket=" + home + "/socket", "--skip-networking",
-				"--enforce_storage_engine=InnoDB", "--log-bin-trust-function-creators=ON"}
+			return []string{"mariadbd", "--no-defaults", "--datadir=" + home + "/data", "--socket=" + home + "/socket",
+				"--skip-networking", "--enforce_storage_engine=InnoDB", "--log-bin-trust-function-creators=ON"}
 		},
 	},
 }
@@ -141,7 +141,8 @@ func (r *rig) serviceUser(d database) []string {
 	grants := []string{"SELECT, INSERT, UPDATE, DELETE, CREATE, TRIGGER ON test.*", "REFERENCES, PROCESS ON *.*"}
 	switch {
 	case r.MySQL:
-		grants = append(grants, "SHOW_ROUTINE, XA_RECOVER_ADMIN, REPLICATION CLIENT ON *.*", "SELECT ON performance_schema.*")
+		grants = append(grants, "SHOW_ROUTINE, XA_RECOVER_ADMIN, REPLICATION CLIENT ON *.*",
+			"SELECT ON performance_schema.*")
 	case r.Standbys:
 		grants = append(grants, "SELECT ON mysql.proc", "SLAVE MONITOR ON *.*")
 	default:

@@ -62,7 +62,8 @@ func (r *run) startDatabases(context.Context) error {
 			return err
 		}
 		for _, set := range db.sets {
-			err = errors.Join(err, db.CreateForService(databaseOf(set)), child.CreateStock(db.AsService(), databaseOf(set)))
+			err = errors.Join(err, db.CreateForService(databaseOf(set)),
+				child.CreateStock(db.AsService(), databaseOf(set)))
 		}
 		return err
 	})
@@ -174,7 +175,8 @@ func (r *run) readDatabases(ctx context.Context) error {
 			return err
 		}
 		for _, set := range db.sets {
-			err = errors.Join(err, child.RecordFinalSQL(ctx, r.scenario.Cluster, db.AsService(), databaseOf(set), recorder))
+			err = errors.Join(err,
+				child.RecordFinalSQL(ctx, r.scenario.Cluster, db.AsService(), databaseOf(set), recorder))
 		}
 		return errors.Join(err, recorder.Close())
 	})

@@ -21,7 +21,8 @@ func (s *Server) CreateForService(database string) error {
 }
 
 // serviceGrants returns the statements with which an administrator makes [ServiceUser], if that has not been done, and
-// gives it the guide's privileges in a database. In PostgreSQL they cover the tables that the administrator makes later.
+// gives it the guide's privileges in a database. In PostgreSQL they cover the tables that the administrator
+// makes later.
 func (k Kind) serviceGrants(database string, hasStandby bool) []string {
 	if k == Postgres {
 		later := "ALTER DEFAULT PRIVILEGES IN SCHEMA " + database
@@ -37,10 +38,13 @@ func (k Kind) serviceGrants(database string, hasStandby bool) []string {
 		}
 		return statements
 	}
-	grants := []string{"SELECT, INSERT, UPDATE, DELETE, CREATE, TRIGGER ON " + database + ".*", "REFERENCES, PROCESS ON *.*"}
+	grants := []string{
+		"SELECT, INSERT, UPDATE, DELETE, CREATE, TRIGGER ON " + database + ".*", "REFERENCES, PROCESS ON *.*",
+	}
 	switch {
 	case k == MySQL:
-		grants = append(grants, "SHOW_ROUTINE, XA_RECOVER_ADMIN, REPLICATION CLIENT ON *.*", "SELECT ON performance_schema.*")
+		grants = append(grants, "SHOW_ROUTINE, XA_RECOVER_ADMIN, REPLICATION CLIENT ON *.*",
+			"SELECT ON performance_schema.*")
 	case hasStandby:
 		grants = append(grants, "SELECT ON mysql.proc", "SLAVE MONITOR ON *.*")
 	default:

@@ -42,7 +42,9 @@ func (d *Dialect) ARefusedStoreTakesNoStatement(t *testing.T, open OpenDB) {
 			return err
 		},
 	}
-	joins := map[string]func(context.Context) error{"Run's own statement": exec, "a joined call": serveJoined(t, service, exec)}
+	joins := map[string]action{
+		"Run's own statement": exec, "a joined call": serveJoined(t, service, exec),
+	}
 	for _, use := range uses {
 		Check(t, use())
 	}
@@ -68,7 +70,8 @@ func (d *Dialect) ARefusedStoreTakesNoStatement(t *testing.T, open OpenDB) {
 	}
 	for name, join := range joins {
 		_, err := cluster.Client().Run(t.Context(), join)
-		if err == nil || errors.Is(err, keelwright.ErrConflict) || !strings.Contains(err.Error(), keelwright.ErrWrongStore.Error()) {
+		named := err != nil && strings.Contains(err.Error(), keelwright.ErrWrongStore.Error())
+		if !named || errors.Is(err, keelwright.ErrConflict) {
 			t.Errorf("with %s, Run returned %v, want ErrWrongStore's text and no conflict", name, err)
 		} else if name == "a joined call" && !strings.Contains(err.Error(), "503") {
 			t.Errorf("Run returned %v, want the status 503", err)
@@ -77,8 +80,10 @@ func (d *Dialect) ARefusedStoreTakesNoStatement(t *testing.T, open OpenDB) {
 	outside.WantTotal(4)
 }
 
+type action = func(context.Context) error
+
 // serveJoined serves some work over HTTP, and returns the function that calls it.
-func serveJoined(t *testing.T, service *keelwright.Service, work func(context.Context) error) func(context.Context) error {
+func serveJoined(t *testing.T, service *keelwright.Service, work action) action {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := kwhttp.Join(r, work); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)

@@ -63,7 +63,8 @@ func (b Backup) forEachTable(statements string) error {
 	}
 	for _, table := range b.tables {
 		named := strings.NewReplacer("$table", table, "$copy", b.name+"."+table).Replace(statements)
-		named = strings.ReplaceAll(named, "INSERT", b.db.dialect.Either("INSERT", "INSERT IGNORE")) // the store writes too
+		// Outside a transaction, the store may have written a row of its own since the table was emptied.
+		named = strings.ReplaceAll(named, "INSERT", b.db.dialect.Either("INSERT", "INSERT IGNORE"))
 		for statement := range strings.SplitSeq(named, ";") {
 			if _, err := tx.Exec(statement); err != nil {
 				return err

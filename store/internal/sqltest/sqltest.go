@@ -97,7 +97,8 @@ func (d *Dialect) OfVersion(t *testing.T, version string) *Dialect {
 
 func (d *Dialect) apart(t *testing.T, programs string, settings ...string) *Dialect {
 	t.Parallel()
-	return &Dialect{Kind: d.Kind, Open: d.Open, Prepare: d.Prepare, Commit: d.Commit, Stall: d.Stall, asService: d.asService,
+	return &Dialect{Kind: d.Kind, Open: d.Open, Prepare: d.Prepare, Commit: d.Commit, Stall: d.Stall,
+		asService: d.asService,
 		server: sync.OnceValues(func() (*localdb.Server, error) {
 			server, err := localdb.NewFrom(programs, d.Kind, settings...)
 			if err == nil {
