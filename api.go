@@ -161,6 +161,9 @@ func ClientName(ctx context.Context) string { return scope.ClientName(ctx) }
 // The databases from OpenDB, and the clients of kwhttp and kwgrpc, refuse a context that says nothing either way,
 // such as [context.Background]. So use Outside for migrations, background work, and the statements of middleware.
 // The context of an ordinary request needs none, if its server has Keelwright's middleware.
+//
+// Within the function of [Client.Run] or a handler, call Outside where it is needed. A context from before that began
+// is refused on its goroutine, since it could have been taken for the transaction's.
 func Outside(ctx context.Context) context.Context { return scope.Outside(ctx) }
 
 // MayDoNothing lets the joined handler whose context this is answer with success, though it makes no statement

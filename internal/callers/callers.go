@@ -2,7 +2,6 @@
 package callers
 
 import (
-	"bytes"
 	"iter"
 	"runtime"
 )
@@ -21,11 +20,4 @@ func Functions() iter.Seq[string] {
 			}
 		}
 	}
-}
-
-// Goroutine returns a name that no other goroutine has.
-func Goroutine() string {
-	var trace [40]byte
-	name, _, _ := bytes.Cut(trace[:runtime.Stack(trace[:], false)], []byte(" ["))
-	return string(name)
 }

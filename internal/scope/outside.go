@@ -9,7 +9,9 @@ import (
 
 // Outside is described at the root package's.
 func Outside(ctx context.Context) context.Context {
-	return derive(ctx, func(st *state) { st.scope, st.place = nil, place{runs: st.place.runs, given: new(outsideRuns)} })
+	return derive(ctx, func(st *state) {
+		st.scope, st.place = nil, place{runs: st.place.runs, outside: true, date: date()}
+	})
 }
 
 // MayDoNothing is described at the root package's.

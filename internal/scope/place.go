@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/api"
-	"github.com/keelwright/keelwright/internal/callers"
 )
 
 // A statement or a call joins a transaction only through its context. One whose context has not joined would
@@ -20,43 +20,15 @@ type place struct {
 	refuse  func() error
 	mayRead bool // there, in a read-only database transaction
 
-	runs  *runs        // set in an ordinary request
-	given *outsideRuns // set once it has been marked as outside, and then those do not concern it
+	runs    *runs  // set in an ordinary request
+	outside bool   // it has been marked so, and then those do not concern it
+	date    uint64 // of either; see [function]
 }
 
 // runs are the tries whose functions one request is executing.
 type runs struct {
-	mu    sync.Mutex
-	fails []*func(error)
-}
-
-// outsideRuns are the tries whose Run was given one mark of being outside. Other goroutines may share that mark. But on a try's
-// own, to use it is the slip of taking Run's context for the function's.
-type outsideRuns struct {
-	count atomic.Int64
-	fails sync.Map // by goroutine
-}
-
-func (o *outsideRuns) enter(goroutine string, fail func(error)) {
-	o.count.Add(1)
-	o.fails.Store(goroutine, fail)
-}
-
-func (o *outsideRuns) leave(goroutine string) {
-	o.fails.Delete(goroutine)
-	o.count.Add(-1)
-}
-
-func (o *outsideRuns) check() error {
-	if o.count.Load() == 0 {
-		return nil
-	}
-	fail, inRun := o.fails.Load(callers.Goroutine())
-	if !inRun {
-		return nil
-	}
-	fail.(func(error))(errRunsOwnContext)
-	return errRunsOwnContext
+	mu     sync.Mutex
+	scopes []*Scope
 }
 
 func placeOf(ctx context.Context) place { return stateOf(ctx).place }
@@ -68,7 +40,7 @@ func withPlace(ctx context.Context, p place) context.Context {
 // HasPlace reports whether a context says what it is for.
 func HasPlace(ctx context.Context) bool {
 	p := placeOf(ctx)
-	return p.refuse != nil || p.runs != nil || p.given != nil
+	return p.refuse != nil || p.runs != nil || p.outside
 }
 
 // MarkBoundary marks the context of a request that carries a ticket. It cannot join, and each use calls refuse.
@@ -87,13 +59,13 @@ func MarkRequest(ctx context.Context) context.Context {
 	if p := placeOf(ctx); p.refuse != nil {
 		return ctx
 	}
-	return withPlace(ctx, place{runs: new(runs)})
+	return withPlace(ctx, place{runs: new(runs), date: date()})
 }
 
 // IsRequest reports whether a context is an ordinary request's own, and has not been marked as outside since.
 func IsRequest(ctx context.Context) bool {
 	p := placeOf(ctx)
-	return p.runs != nil && p.given == nil
+	return p.runs != nil && !p.outside
 }
 
 // MarkPrepare marks the context of a store's own handler.
@@ -101,7 +73,7 @@ func MarkPrepare(ctx context.Context) context.Context {
 	return withPlace(ctx, place{refuse: func() error { return errInPrepare }, mayRead: true})
 }
 
-// CheckRun returns an error if Run may have been called by a request that [EnterRun] would not find.
+// CheckRun returns an error if Run may have been called by a request that [Scope.EnterRun] would not find.
 func CheckRun(ctx context.Context) error {
 	if !HasPlace(ctx) && servesRequests.Load() {
 		return errRunHasNoPlace
@@ -120,68 +92,65 @@ func MarkTestClient(ctx context.Context) context.Context {
 // IsTestClient reports whether a context has that mark.
 func IsTestClient(ctx context.Context) bool { return ctx.Value(testClientKey{}) != nil }
 
-// EnterRun notes that the function of Run is executing. Until leave is called, the context of the request
-// that called Run is refused, since the function could use that by mistake for its own. A refusal also calls fail,
-// or a function that ignored it would commit without that work.
-func EnterRun(ctx context.Context, fail func(error)) (leave func()) {
-	p := placeOf(ctx)
-	leaveRequest := p.runs.enter(fail)
-	if p.given == nil {
-		return leaveRequest
-	}
-	goroutine := callers.Goroutine()
-	p.given.enter(goroutine, fail)
+// EnterRun is [Scope.EnterFunction] for the function of Run. Until leave is called, the context of the request that
+// called Run is also refused on every other goroutine, since the function could hand that on in place of its own.
+func (s *Scope) EnterRun(ctx context.Context) (leave func()) {
+	leaveRequest, leaveFunction := placeOf(ctx).runs.enter(s), s.EnterFunction()
 	return func() {
-		p.given.leave(goroutine)
+		leaveFunction()
 		leaveRequest()
 	}
 }
 
-func (r *runs) enter(fail func(error)) (leave func()) {
+func (r *runs) enter(s *Scope) (leave func()) {
 	if r == nil {
 		return func() {}
 	}
-	entry := new(fail)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.fails = append(r.fails, entry)
+	r.scopes = append(r.scopes, s)
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.fails = slices.DeleteFunc(r.fails, func(f *func(error)) bool { return f == entry })
+		r.scopes = slices.DeleteFunc(r.scopes, func(other *Scope) bool { return other == s })
 	}
 }
 
-// BesideRun returns an error if a context is that of a request in the middle of Run, and fails each of its tries.
-func BesideRun(ctx context.Context) (err error) {
-	p := placeOf(ctx)
-	if p.given != nil {
-		return p.given.check()
-	} else if p.runs == nil {
-		return nil
-	}
-	p.runs.mu.Lock()
-	defer p.runs.mu.Unlock()
-	for _, fail := range p.runs.fails {
+// check fails each try that the request is in the middle of, and returns an error if there is one.
+func (r *runs) check() (err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.scopes {
 		err = errBesideRun
-		(*fail)(err)
+		s.Fail(err)
 	}
 	return err
 }
 
+// BesideRun returns an error if a context may have been taken for that of a transaction's function, and fails the try.
+func BesideRun(ctx context.Context) error { return placeOf(ctx).besideRun() }
+
+func (p place) besideRun() error {
+	switch {
+	case p.outside:
+		return p.checkAge()
+	case p.runs != nil:
+		return cmp.Or(p.runs.check(), p.checkAge())
+	}
+	return nil
+}
+
 // Unjoined returns an error if a context belongs to a transaction, or may have been taken for one's, and cannot join it.
 func Unjoined(ctx context.Context) error {
-	if p := placeOf(ctx); p.refuse != nil {
+	p := placeOf(ctx)
+	if p.refuse != nil {
 		return p.refuse()
 	}
-	return BesideRun(ctx)
+	return p.besideRun()
 }
 
 // OnlyReads reports whether a context that [CheckOutside] refuses may still read.
-func OnlyReads(ctx context.Context) bool {
-	p := placeOf(ctx)
-	return p.mayRead
-}
+func OnlyReads(ctx context.Context) bool { return placeOf(ctx).mayRead }
 
 // CheckOutside returns an error unless a statement or a call with this context is meant to commit by itself.
 func CheckOutside(ctx context.Context) error {
@@ -200,9 +169,6 @@ var (
 
 	errRunHasNoPlace = fmt.Errorf("%w: nothing was done, since this process serves requests, and the context of Run does not say whether it is for one: "+
 		"in a handler, pass the request's context, by context.WithoutCancel if need be; in background work, pass keelwright.Outside(ctx)", api.ErrInvalid)
-
-	errRunsOwnContext = fmt.Errorf("%w: nothing was done, since this is the context that Run was given, and is outside its transaction: "+
-		"pass the context that Run gives its function, or call keelwright.Outside here for work that should commit by itself", api.ErrInvalid)
 
 	errBesideRun = fmt.Errorf("%w: nothing was done, since this is the context of a request that is in the middle of Run: "+
 		"pass the context that Run gives its function, or keelwright.Outside(ctx) for work that should commit by itself", api.ErrInvalid)

@@ -186,6 +186,7 @@ func (s *Scope) called(began steps.Mark, reply steps.Reply) {
 }
 
 func (s *Scope) judgeUse() {
+	s.checkOwner()
 	if s.checkUse == nil {
 		return
 	}

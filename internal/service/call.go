@@ -106,6 +106,7 @@ func (c *Call) Run(ctx context.Context, checkUse func() error, f func(context.Co
 		cancel()
 	}()
 	c.scope.SetUseCheck(checkUse)
+	defer c.scope.EnterFunction()()
 	return f(c.scope.Attach(ctx))
 }
 

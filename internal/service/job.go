@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/workerpool"
 )
@@ -158,6 +159,9 @@ func (p *Participant) Sync() { p.newJob(syncJob, protocol.Part{}) }
 
 // run does a job, on one of the pool's workers.
 func (p *Participant) run(j *Job) {
+	if j.kind == prepareJob || j.kind == requestJob {
+		defer scope.EnterHandler()()
+	}
 	if j.kind == finishJob && p.cfg.Trace.Learn != nil {
 		p.cfg.Trace.Learn(publicPart(j.part), api.Outcome(j.outcome))
 	}

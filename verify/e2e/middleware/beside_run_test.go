@@ -46,10 +46,20 @@ func TestNothingCommitsByARequestsContextInTheMiddleOfRun(t *testing.T) {
 		if err := slips[name](request, db, tx); err != nil {
 			t.Errorf("%s after Run: %v", name, err)
 		}
-		meant := keelwright.Outside(request)
-		apart := must(db.BeginTx(meant, nil))
-		defer apart.Rollback()
-		if _, err := w.client.Run(request, func(context.Context) error { return slips[name](meant, db, apart) }); err != nil {
+		kept := keelwright.Outside(request)
+		earlier := must(db.BeginTx(kept, nil))
+		defer earlier.Rollback()
+		_, err = w.client.Run(request, func(context.Context) error { refusal = slips[name](kept, db, earlier); return nil })
+		if !errors.Is(refusal, keelwright.ErrInvalid) || !errors.Is(err, keelwright.ErrAborted) {
+			t.Errorf("%s that said before Run that it is outside gave %v, and Run gave %v", name, refusal, err)
+		}
+		_, err = w.client.Run(request, func(context.Context) error {
+			meant := keelwright.Outside(request)
+			apart := must(db.BeginTx(meant, nil))
+			defer apart.Rollback()
+			return slips[name](meant, db, apart)
+		})
+		if err != nil {
 			t.Errorf("%s that says it is outside: %v", name, err)
 		}
 		return nil
