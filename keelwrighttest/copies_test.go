@@ -66,6 +66,11 @@ func (s *severed) Prepare(ctx context.Context, req keelwright.Request) error {
 	return s.DB.Prepare(ctx, req)
 }
 
+// Begin says that work is meant to pass Prepare by.
+func (s *severed) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	return s.DB.Begin(ctx, service, info)
+}
+
 func (s *severed) Held(ctx context.Context) ([]keelwright.Part, error) {
 	if err := s.reach(ctx); err != nil {
 		return nil, err

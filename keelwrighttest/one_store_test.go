@@ -136,6 +136,11 @@ func (s mortal) Prepare(ctx context.Context, req keelwright.Request) error {
 	return err
 }
 
+// Begin says that work is meant to pass Prepare by.
+func (s mortal) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	return s.DB.Begin(ctx, service, info)
+}
+
 func (s mortal) Sync(ctx context.Context) error {
 	err := s.DB.Sync(ctx)
 	if s.victim.Load() == s.DB {

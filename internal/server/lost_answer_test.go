@@ -19,6 +19,11 @@ func (s doubtfulStore) Prepare(ctx context.Context, req keelwright.Request) erro
 	return errConnectionBroke
 }
 
+// Begin says that work is meant to pass Prepare by.
+func (s doubtfulStore) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	return s.DB.Begin(ctx, service, info)
+}
+
 // With an acceptor away, the others ask the store what it holds. They cannot tell a part whose answer was lost from one
 // whose commit the absent acceptor has saved; see journal/a-held-part-is-a-vote.md.
 func TestWhenAPreparesAnswerIsLostTheStoreHasTheLastWord(t *testing.T) {

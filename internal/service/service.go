@@ -30,6 +30,9 @@ func (s *Service) Close() error {
 
 // Start serves a store until ctx ends.
 func Start(ctx context.Context, s *setup.Setup, cfg ParticipantConfig) (*Service, error) {
+	if err := checkNotBypassed(&cfg); err != nil {
+		return nil, err
+	}
 	p, err := StartParticipant(ctx, s, cfg)
 	if err != nil {
 		return nil, err

@@ -120,6 +120,11 @@ func (s *store) Prepare(ctx context.Context, req keelwright.Request) error {
 	return s.DB.Prepare(ctx, req)
 }
 
+// Begin says that work is meant to pass Prepare by.
+func (s *store) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	return s.DB.Begin(ctx, service, info)
+}
+
 func (s *store) Recover(ctx context.Context, part keelwright.Part, raise keelwright.Register) (keelwright.Record, error) {
 	if s.failRecover.Swap(false) {
 		return keelwright.Record{}, keelwright.ErrConflict
