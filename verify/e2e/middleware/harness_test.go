@@ -20,7 +20,6 @@ import (
 	"github.com/gin-gonic/gin"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
@@ -291,7 +290,6 @@ func (h health) Watch(r *grpc_health_v1.HealthCheckRequest, stream grpc_health_v
 }
 
 func grpcProtocol(name string, streaming bool) protocol {
-	plaintext := grpc.WithTransportCredentials(insecure.NewCredentials())
 	connect := func(t *testing.T, target string, opts ...grpc.DialOption) caller {
 		conn := must(grpc.NewClient(target, opts...))
 		t.Cleanup(func() { conn.Close() })
@@ -323,6 +321,8 @@ func grpcProtocol(name string, streaming bool) protocol {
 			})}
 			if service != nil {
 				opts = kwgrpc.ServerOptions(service, opts...)
+			} else { // as a server that is not gRPC's own may do; see encoding_test.go for one that is
+				opts = append(opts, runsJoinedCalls)
 			}
 			server, listener := grpc.NewServer(opts...), listen()
 			grpc_health_v1.RegisterHealthServer(server, health{handle: handle})

@@ -49,7 +49,7 @@ func TestARequestThatGRPCCannotReadHasNotEscaped(t *testing.T) {
 // This is why the caller cannot go by the status. The handler has done its work, and passes on the error of a call of its own.
 func TestAServerWithoutKeelwrightThatPassesOnSuchAnErrorHasEscaped(t *testing.T) {
 	w := newWorld(t, grpcProtocol("unary", false))
-	server, listener := grpc.NewServer(), listen()
+	server, listener := grpc.NewServer(runsJoinedCalls), listen()
 	grpc_health_v1.RegisterHealthServer(server, health{handle: func(context.Context, string) error {
 		return status.Error(codes.ResourceExhausted, "grpc: received message larger than max (203 vs. 100)")
 	}})
