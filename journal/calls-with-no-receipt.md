@@ -6,7 +6,7 @@ A joined request differs from a plain one only in its headers. A replica without
 
 ## A request that a plain server would reject
 
-That would stop the write itself, so it was the first choice. Each form was reasoned through, and none was built.
+That would stop the write itself, so it was the first choice. For HTTP each form was reasoned through, and none was built.
 
 | form | why not |
 | --- | --- |
@@ -27,7 +27,18 @@ This was a throwaway trial, with gRPC 1.86 and each server in a process of its o
 | plain, in a process that has registered the compressor | runs the handler |
 
 A caller that then sends the call plainly has the first server run it. One that does not fails every joined call of a replica of `9d016a19`, during an upgrade and after a rollback. It cannot remember which kind an address has, since a balancer has both behind one.
-And gRPC's compressors belong to the process, so any program that imported `kwgrpc` for its own calls would be the third kind. It was not kept.
+And gRPC's compressors belong to the process, so any program that imported `kwgrpc` for its own calls would be the third kind. That form was not kept.
+
+The second form is in `middleware/kwgrpc/encoding.go`. gRPC's older options give a compressor to one connection and a decompressor to one server, so nothing is registered and the third kind does not arise.
+
+| question | choice |
+| --- | --- |
+| What of a server of the earlier release? | It refuses too, and the try aborts with an error that says to upgrade it. So servers are upgraded before their callers. To send the call again plainly would have a plain server run it. |
+| And services that call each other? | For one release they append `grpc.WithCompressor(nil)` to `DialOptions`. That is gRPC's own option, so no code of ours is kept for it. |
+| How is the refusal known? | By its code and gRPC's sentence, with no receipts. If the sentence changes, the call counts as escaped, which is the safe side, and a test fails. |
+| What of a shard's connection? | It used to be a plain one, on which the call would have gone with no encoding. The first sketch missed that. A call that is handed to one now asks for the encoding by name, which gRPC refuses to send unless our interceptor is there to take that off. A probe of each connection was rejected, since the user's interceptors would have seen it. |
+
+A joined call is no longer compressed, and each request message is copied once more at each end. An ordinary call gains the header `grpc-encoding: identity`. Servers in other languages were not tried. One that runs the call anyway is reported as an HTTP server is.
 
 ## What the caller is told
 

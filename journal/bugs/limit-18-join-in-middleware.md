@@ -1,6 +1,6 @@
 # limit-18. `Join` in middleware can commit half a handler
 
-**A limit.** The usual kinds of middleware are refused, and one made of plain functions cannot be. The review of the documents' warnings found it. It also covers [a kept `Outside` context](open-12-a-kept-outside-context.md).
+**A limit.** The usual kinds of middleware are refused, and one made of plain functions cannot be. The review of the documents' warnings found it.
 
 **Cause.** Middleware inside the function can hide a panic, and the function then returns nil.
 
@@ -8,6 +8,6 @@
 
 **Why the rest has no fix.** One function writes a row and returns nil. Another writes the same row, panics before its second, recovers and returns nil. Go tells nobody else of a recovered panic, so both show the same statement, result and response. The first must commit, and the second must not.
 
-**Test.** `TestJoinInMiddlewareDoesNotCommitHalfAHandler`, whose case "plain functions" is marked.
+**Test.** `TestJoinInMiddlewareDoesNotCommitHalfAHandler`, and `TestMiddlewareOfPlainFunctionsAbortsUnlessItHidesThePanicAltogether` for what is detected of the limit.
 
 **Cost.** A walk of the stack for each statement of a joined HTTP handler, which was not timed. A harmless wrapper that calls `ServeHTTP` inside `Join` is refused too.

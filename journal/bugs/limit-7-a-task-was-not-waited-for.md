@@ -1,13 +1,13 @@
 # limit-7. Python committed half a handler that did not wait for its task
 
-**Partly open.** The review of the documents' warnings found it. Transfers committed with their debit and no credit.
+**Refused where it can be seen, and the rest is a limit.** The review of the documents' warnings found it. Transfers committed with their debit and no credit.
 
 **Cause.** A scope looked only for requests in progress.
 
 **Fix.** It fails if a task or an executor's job that it has started is unfinished. A thread counts only if it holds the handle, since libraries start workers on first use.
 In Node a scope ends one turn of the event loop after its function, and fails if its handle is used in that time.
 
-**What cannot be fixed.** Two handlers each write a debit, leave a callback that waits for a timer, and return. One callback will write the credit, and the other will only log, as does the loser of a `Promise.race`. Until it runs they are the same, and the second must commit by then. So it is with a promise in Node that waits for a timer or a socket, a stage in Java that has yet to be submitted, a callback in Python, and an application's own queue. The late work gets an error. The tests that end in "is not missing from a commit" are marked.
+**What cannot be fixed.** Two handlers each write a debit, leave a callback that waits for a timer, and return. One callback will write the credit, and the other will only log, as does the loser of a `Promise.race`. Until it runs they are the same, and the second must commit by then. So it is with a promise in Node that waits for a timer or a socket, a stage in Java that has yet to be submitted, a callback in Python, and an application's own queue. The late work gets an error. Each library has a test of that error, which names this limit.
 
 **Test.** `test_started.py`, and "a promise that was not waited for, and needs nothing from outside, aborts the try" in `join.test.mts`.
 

@@ -1,11 +1,14 @@
 # open-12. A write with a kept `Outside` context outlasts an abort
 
-**A limit.** The likeliest slip is now refused. [The search for lost contexts](../lost-context.md#what-is-left) left it.
+**Refused, and the rest is a limit.** [The search for lost contexts](../lost-context.md#what-is-left) left it.
 
-**Fix.** Background work gives `Run` a context from `Outside`, and the function could use that in place of its own. On the function's goroutine this is refused, and aborts the try. Other goroutines may share the context. To have `Outside` take a function was rejected, since a program could keep that one's context too.
+**Fix.** A function may use no context that is older than itself. On the goroutine of `Run`'s function or of a joined handler, an `Outside` context or an ordinary request's that was marked before the function began is refused, and aborts the try.
+In a store's own handler it is refused too. A function that uses another transaction's context fails both. [The design](../older-contexts.md) has the options and the costs.
 
-**Why the rest has no fix.** In the middle of `Run`, two programs make the same insert with an `Outside` context that they made earlier. One is recording the attempt, which must outlast an abort. The other meant it for the transaction. The context, the goroutine and the statement are the same. So it is with another request's context, which that request may be using. A driver that Keelwright was never given shows it nothing at all.
+**Why the rest has no fix.** On another goroutine, two programs make the same insert with an `Outside` context. One is a background worker that owns the context. The other was started by the function, and meant the insert for the transaction. The context and the statement are the same. A driver that Keelwright was never given shows it nothing at all.
 
-**Tests.** `TestTheOutsideContextThatRunWasGivenCannotWriteForItsTry`, and `TestAKeptOutsideContextCannotWriteForATry`, which is marked.
+**Tests.** `escapes_test.go` in `verify/e2e/middleware`, and `function_test.go` in `internal/scope`. The worker in `TestTheOutsideContextThatRunWasGivenCannotWriteForItsTry` shows the limit.
 
-**Cost.** Each such try reads its goroutine's number, as does each use of that context meanwhile. A function that means to use it must call `Outside` again.
+**Cost.** A function that means to use a kept context must call `Outside` on it again.
+
+**What failed.** At first only the context that `Run` itself was given was refused, and the rest was called a limit, since a function that records its attempt looks like one that slips. But the first can say so with one call. To have `Outside` take a function was rejected, since a program could keep that one's context too.
