@@ -360,17 +360,21 @@ class HttpTest {
     Cluster.knownBug("lang-3104", () -> assertEquals(3, meant.size()));
   }
 
+  /** The commit cannot wait for a stage that has yet to be submitted, and that is a limit (limit-7). */
   @Test
-  void aStageThatWasNotWaitedForIsNotMissingFromACommit() {
+  void aStageThatRunsAfterItsFunctionGetsAnErrorAndSendsNothing() {
     handler = (request, response) -> {};
     var quote = new CompletableFuture<Void>();
+    var credit = new CompletableFuture<?>[1];
     boolean committed = Cluster.commits(desk, () -> {
       BILLING.sendAsync(get("/debit"), BodyHandlers.discarding()).join();
-      quote.thenRunAsync(() -> BILLING.sendAsync(get("/credit"), BodyHandlers.discarding()).join(), Scope.propagating(Runnable::run));
+      Runnable late = () -> BILLING.sendAsync(get("/credit"), BodyHandlers.discarding()).join();
+      credit[0] = quote.thenRunAsync(late, Scope.propagating(Runnable::run));
     });
     quote.complete(null);
-    List<String> notes = Cluster.takeNotes("billing");
-    Cluster.knownBug("limit-7", () -> assertEquals(committed ? 2 : 0, notes.size()));
+    var refusal = assertThrows(RuntimeException.class, credit[0]::join);
+    assertTrue(refusal.getMessage().contains("has ended"), refusal.getMessage());
+    assertEquals(committed ? 1 : 0, Cluster.takeNotes("billing").size());
   }
 
   @Test
