@@ -57,6 +57,7 @@ var forShards = map[string][]string{
 	"pgx": {
 		"CREATE TABLE charges (k text PRIMARY KEY, slot int, v text)",
 		"CREATE INDEX ON charges (slot)",
+		"CREATE FUNCTION keelwright_local_tables() RETURNS text[] LANGUAGE sql AS $$SELECT ARRAY['stock', 'ledger']$$",
 		"CREATE FUNCTION keelwright_slot(charges) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.slot'",
 		`CREATE FUNCTION keelwright_read_slots(first int, last int) RETURNS TABLE (key text, data jsonb) LANGUAGE sql STABLE
 			AS 'SELECT k, to_jsonb(c) FROM charges c WHERE slot BETWEEN first AND last'`,
@@ -94,7 +95,8 @@ func openShard(kind, dir, name string) (shardStore, error) {
 			}, func(key, value string) error {
 				return chargeCopier{}.WriteRow(ctx, tx, mysql.SlotRow{Key: []byte(key), Value: []byte(value)})
 			})
-		}, mysql.WithSlotCopier(chargeCopier{}), mysql.WithShardedTable("charges", "slot"))
+		}, mysql.WithSlotCopier(chargeCopier{}), mysql.WithShardedTable("charges", "slot"),
+			mysql.WithLocalTables("stock", "ledger"))
 	}
 	return embedded.Open(filepath.Join(dir, name), func(ctx context.Context, tx *embedded.Tx, req keelwright.Request) error {
 		put := func(key, value string) error { return tx.Put(key, []byte(value)) }
