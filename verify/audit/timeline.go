@@ -126,6 +126,7 @@ type need struct {
 	everyMember bool // even in a group of four or six
 	wholeGroup  bool // a store has contradicted the acceptors
 	unsaved     bool // nobody has been told the outcome, so after a majority's restart every service must be heard
+	standIns    bool // they must be heard too by an even group's bare majority, if two of it have restarted
 }
 
 // due returns when P4 falls due for a wait that began at from.
@@ -176,15 +177,19 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 	majority := len(group)/2 + 1
 	for set := uint(1); set < 1<<len(group); set++ {
 		var names []string
-		ok, restarted := bits.OnesCount(set) >= majority, false
+		ok, restarts := bits.OnesCount(set) >= majority, 0
 		for i, m := range group {
 			if set&(1<<i) != 0 {
 				ok = ok && !slices.Contains(bad, m) && fs.talkToAll(m.name, names)
-				restarted = restarted || slices.ContainsFunc(m.boots, func(t time.Duration) bool { return n.minted < t+restartTime && t < start+goodSpell })
+				since := func(t time.Duration) bool { return n.minted < t+restartTime && t < start+goodSpell }
+				if slices.ContainsFunc(m.boots, since) {
+					restarts++
+				}
 				names = append(names, m.name)
 			}
 		}
-		whole := even || len(names) == len(group)
+		unvouched := n.standIns && len(names) == majority && restarts > 1
+		whole := even && !unvouched || len(names) == len(group)
 		if !ok || !fs.talkToAll(n.asker, names) || (n.noFirst || n.wholeGroup) && !whole || n.everyMember && len(names) < len(group) {
 			continue
 		}
@@ -196,7 +201,7 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 		}
 		if n.fewest && whole && !(n.unsaved && tl.majorityRestarted(group, n.minted, start+goodSpell)) {
 			wanted = 0
-		} else if n.fewest && !restarted && (n.first == "" || fs.talkToAll(n.first, names)) {
+		} else if n.fewest && restarts == 0 && (n.first == "" || fs.talkToAll(n.first, names)) {
 			wanted = 1
 		}
 		if present >= wanted {

@@ -13,6 +13,7 @@ import (
 var upgradeScenarios = []scenario{
 	{"upgrade-and-back", upgraded(settings{}), upgradeAndBack},
 	{"upgrade-5", upgraded(settings{Acceptors: 5}), upgrade},
+	{"upgrade-6", upgraded(inZones(6, settings{})), upgradeAmidZoneFaults},
 	{"upgrade", upgraded(settings{Rate: 200, Stores: withBookings.Stores, Habits: withBookings.Habits, MustSee: withBookings.MustSee}), upgrade},
 	{"sql-upgrade", upgraded(withSQLBookings), upgrade},
 	{"reserve-upgrade", upgraded(withReservations), upgrade},
@@ -26,6 +27,24 @@ func upgraded(s settings) settings {
 
 // upgrade takes every process from the earlier build to this one.
 func upgrade(r *rig) { r.changeBuilds(true) }
+
+// upgradeAmidZoneFaults first upgrades one acceptor of each zone, and has zones fail while both builds run.
+func upgradeAmidZoneFaults(r *rig) {
+	for _, name := range r.acceptors[:r.Zones] {
+		r.stop(name)
+		r.current[name] = true
+		r.start(name)
+		r.awaitSlack()
+	}
+	zoneRestartsBesideADeadOne(r)
+	for _, name := range without(r.everybody(), r.acceptors[:r.Zones]) {
+		r.stop(name)
+		r.current[name] = true
+		r.start(name)
+		r.awaitSlack()
+	}
+	r.checkVersions()
+}
 
 // upgradeAndBack then returns to the earlier build, which has to read what this one wrote.
 func upgradeAndBack(r *rig) {

@@ -23,7 +23,7 @@ const (
 	// excusedTypos counts the calls that would have broken a rule if their first service had existed.
 	excusedTypos    = "lookups that waited for a service that does not exist"
 	unansweredTypos = "lookups for a service that does not exist, after a majority restarted"
-	// excusedSilence counts the waits that would have been needless if no majority had restarted.
+	// excusedSilence counts the waits that would have been needless if no majority had restarted, nor two of a bare one.
 	excusedSilence = "waits for a service after a majority restarted"
 	excusedLookups = "lookups that waited for a bad disk"
 )
@@ -168,7 +168,11 @@ func (c *checker) checkNeedless(tx *transaction, rule, what string, from, to tim
 	if wait > goodSpell && tx.Service != noSuchService {
 		unsaved := n
 		unsaved.unsaved = true
-		if wait = max(c.waited(from, to, unsaved), c.waited(max(from, c.savedAt(tx, to)), to, n)); wait <= goodSpell {
+		standIns := n
+		standIns.standIns = true
+		wait = max(c.waited(from, to, unsaved), c.waited(max(from, c.savedAt(tx, to)), to, n))
+		wait = min(wait, c.waited(from, to, standIns))
+		if wait <= goodSpell {
 			c.counts[excusedSilence]++
 		}
 	}

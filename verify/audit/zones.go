@@ -21,6 +21,7 @@ var evenScenarios = slices.Concat(
 	inBothSizes("restored-store", settings{}.seeing(forgottenParts), storesGoBack(oldCopy)),
 	[]scenario{
 		{"three-to-six", settings{Zones: 3}, threeToSix},
+		{"zone-restarts-6", inZones(6, fickle), zoneRestartsBesideADeadOne},
 		{"old-and-empty-6", inZones(6, fickle), oldBesideEmpty},
 		{"long-absence-6", inZones(6, settings{Retention: 5 * time.Second}.seeing("parts restored")), longAbsence},
 		{"unsent-6", inZones(6, settings{Habits: habits{Unsent: true}}.seeing("settled unsent")), unsentLookups},
@@ -78,6 +79,21 @@ func zonesFail(r *rig) {
 		r.resume(zone...)
 		r.awaitSlack()
 		r.sleep(3, 4)
+	}
+}
+
+// zoneRestartsBesideADeadOne leaves a bare majority that cannot vouch for what was under way, so the services stand in.
+// The second time some of those are dead too.
+func zoneRestartsBesideADeadOne(r *rig) {
+	for _, services := range [][]string{nil, r.serviceProcesses()} {
+		zones := r.random.Perm(r.Zones)
+		dead, restarted := r.inZone(zones[0], r.acceptors, services), r.inZone(zones[1], r.acceptors)
+		r.kill(slices.Concat(dead, restarted)...)
+		r.start(restarted...)
+		r.sleep(8, 9)
+		r.start(dead...)
+		r.awaitSlack()
+		r.sleep(2, 3)
 	}
 }
 
