@@ -45,7 +45,7 @@ The prototype had left three ways for a seat to get two disks.
 The prototype's closing ballot was owned by the hash of its list alone. Two closers could then share a ballot and disagree on whether the list was doubtful, and nobody could tell whether a rival was alive. The owner now also has the closer's incarnation and seat.
 A closer first guesses its own list. If phase 1 finds another it keeps those answers for its next ballot, or two quorums that differ by a stray commit could make it guess wrong for ever.
 
-After a majority has restarted, [silence is not an abort](silence-is-not-an-abort.md) here either. That is the only time that a service is asked.
+After a majority has restarted, [silence is not an abort](silence-is-not-an-abort.md) here either. That was the only time that a service was asked, until [two restarts](vouching.md) became another.
 
 ## What it costs
 

@@ -6,7 +6,7 @@
 
 **Cause.** For a member that is out of reach, an opener named the disk that most of the others had last heard of. They may not have met the new one.
 
-**Fix.** It names the latest of those disks (`ofLatestDisks`, in `acceptor/mint.go`). Its series show their order, and a disk that no series names is taken to be new.
+**Fix.** It names the latest of those disks (`onLatestDisk`, in `acceptor/mint.go`). Its series show their order, and a disk that no series names is taken to be new.
 
 **Test.** `TestAnEvenGroupCountsANewDiskInASeriesThatOpenedAfterIt` (`internal/protocol`).
 
