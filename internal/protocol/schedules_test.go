@@ -150,6 +150,8 @@ type trackedTx struct {
 	asked    bool
 	calls    int
 	prepared map[string]bool
+
+	saidApplied bool // by the lying service, in a forged report
 }
 
 // A schedule is one run. A broken promise is a panic.
@@ -224,6 +226,7 @@ func (p *actor) Send(to protocol.Peer, m protocol.Message) {
 		case protocol.Report:
 			x.State = protocol.PartState(1 + w.r.IntN(4))
 			x.Roster = w.txs[x.ID].m.Roster()
+			w.txs[x.ID].saidApplied = w.txs[x.ID].saidApplied || x.State == protocol.PartCommitted
 			if w.chance(0.7) {
 				x.Accepted, x.Outcome = oneOf(w, x.Promised, protocol.Ballot{Round: 1, Owner: 1}, protocol.Ballot{Round: max(x.Promised.Round, 1), Owner: 1}), oneOf(w, protocol.Committed, protocol.Aborted)
 			}
@@ -787,7 +790,12 @@ next:
 			if a.m == nil {
 				continue next
 			}
-			if v := a.acc().Inspect(tx.m.ID); !v.Undecidable || v.Outcome == protocol.Committed || v.Outcome == protocol.Aborted {
+			v := a.acc().Inspect(tx.m.ID)
+			if !v.Undecidable || v.Outcome == protocol.Committed || v.Outcome == protocol.Aborted {
+				continue next
+			}
+			// A false dispute of a presumed abort looks like a true one (core-83). No other lie may need an operator.
+			if w.harm == lyingService && !(tx.saidApplied && v.Why.Presumed) {
 				continue next
 			}
 		}
@@ -1020,7 +1028,7 @@ func playSchedule(seed uint64, harm harmKind) (err string) {
 		if w.many && n%5 == 0 {
 			w.repeatRetirements()
 		}
-		if (w.many || w.harm == restoredStore) && n%5 == 0 {
+		if (w.many || w.harm == restoredStore || w.harm == lyingService && n >= 300) && n%5 == 0 {
 			w.force()
 		}
 		if w.run(100 * time.Millisecond); n > 400 {
