@@ -78,7 +78,8 @@ func WhyNot(err error) *protocol.Why {
 	return &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
 }
 
-// An UncheckedError says what the check of the store waits for; see [participant.Participant.Awaits].
+// An UncheckedError says why a store is given no work, such as what its check waits for; see
+// [participant.Participant.Awaits].
 type UncheckedError string
 
 func (e UncheckedError) Error() string { return string(e) }

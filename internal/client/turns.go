@@ -157,6 +157,8 @@ func (q *Turns) End(t Turn, e Ending) {
 	if t.retries == 0 && q.concerns(t.ops) {
 		q.limit.Ended(t.cuts, time.Since(t.began), e.Conflict, int(q.inFlight.Load()))
 		q.admit()
+	} else if e.Conflict {
+		q.limit.Retried(t.retries)
 	}
 }
 

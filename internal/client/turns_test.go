@@ -15,6 +15,7 @@ type hotStore struct {
 	*testing.T
 	Turns
 	stuckEvery       int64 // one piece of work in so many wants a row whose holder is stuck
+	slowerBy         time.Duration
 	works, tries     atomic.Int64
 	commits, refused atomic.Int64
 	slowRefusals     atomic.Int64
@@ -37,7 +38,7 @@ func (s *hotStore) book() {
 			crowd = 8
 		}
 		conflict := stuck || s.tries.Add(37)%100 < crowd-8
-		if time.Sleep(time.Duration(crowd) * time.Millisecond); stuck {
+		if time.Sleep(time.Duration(crowd)*time.Millisecond + s.slowerBy); stuck {
 			time.Sleep(40 * time.Millisecond)
 		}
 		if s.End(turn, Ending{Finished: !conflict, Conflict: conflict, Service: "vessel"}); !conflict {
@@ -91,6 +92,23 @@ func TestARowWhoseHolderIsStuckHoldsUpNoOtherWork(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+// Commits take 30 ms, as in a SQL store or on a busy machine, so conflicts look like the work of queues.
+func TestManyRowsWhoseHoldersAreStuckHoldUpNoOtherWork(t *testing.T) {
+	for _, every := range []int64{4, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			s := hotStore{T: t, stuckEvery: every, slowerBy: 22 * time.Millisecond}
+			s.second(800) // by when the first of that work has kept failing
+			s.second(800)
+			for range 5 {
+				if commits, refused := s.second(800); commits < 780-800/every || refused > 0 {
+					t.Errorf("with one in %d stuck, %d of 800 committed, and %d were refused", every, commits, refused)
+				}
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }
 
 func TestATryThatHangsLosesItsTurn(t *testing.T) {

@@ -80,7 +80,8 @@ func (l *log) replay(a *acceptor.Acceptor) {
 
 // A store is one service's [protocol.Store]. It declines the payload "no".
 type store struct {
-	failures int // how many of the next calls of Recover and Confirm fail
+	failures int  // how many of the next calls of Recover and Confirm fail
+	down     bool // so does every other call
 
 	owner         *process
 	memory, disk  contents
@@ -115,6 +116,9 @@ func (c contents) isBelowFloor(part protocol.Part) bool {
 func (s *store) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span, _ string) {
 	var no *protocol.Why
 	switch w := s.owner.world; {
+	case s.down:
+		no = &protocol.Why{Cause: protocol.Failed}
+		w.note("%s fails to prepare %s", part.Service, w.names[part.ID])
 	case slices.Contains(s.memory.held, part), slices.Contains(s.memory.fence, part):
 	case s.memory.isBelowFloor(part):
 		no = &protocol.Why{Cause: protocol.Stale}
@@ -166,7 +170,7 @@ func (s *store) Confirm(part protocol.Part) {
 
 func (s *store) works() bool {
 	if s.failures == 0 {
-		return true
+		return !s.down
 	}
 	s.failures--
 	return false
@@ -179,7 +183,7 @@ func (s *store) Finish(part protocol.Part, outcome protocol.Outcome) {
 		return
 	}
 	w := s.owner.world
-	if s.failsToFinish {
+	if s.failsToFinish || s.down {
 		s.jobs = append(s.jobs, func(p *participant.Participant) { p.Finished(w.now, part, false) })
 		return
 	}
@@ -210,8 +214,8 @@ func (s *store) Sync() {
 func (s *store) Review(floors []protocol.Epoch) {
 	s.memory.floors = append(s.memory.floors, floors...)
 	s.memory.fence = slices.DeleteFunc(s.memory.fence, s.memory.isBelowFloor)
-	held := slices.Clone(s.memory.held)
-	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Reviewed(s.owner.world.now, held, true) })
+	held, ok := slices.Clone(s.memory.held), !s.down
+	s.jobs = append(s.jobs, func(p *participant.Participant) { p.Reviewed(s.owner.world.now, held, ok) })
 }
 
 // work reports the jobs that are done, and whether there were any.

@@ -13,3 +13,6 @@ func (w Why) Public() Why {
 	}
 	return w
 }
+
+// StoreIsDown is the reason, with the cause [Unreachable], for refusing the work of a service whose process runs on.
+const StoreIsDown = "its store does not answer"

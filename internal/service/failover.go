@@ -81,6 +81,7 @@ func (p *Participant) noteChecked() {
 	if may := p.machine.MayBegin(); !f.mayBegin.Swap(may) && may && p.verdicts != nil {
 		p.verdicts.LacksNothing(p.host.Services)
 	}
+	p.host.storeSilent.Store(p.machine.StoreIsSilent())
 	if what := p.machine.Awaits(); what == "" {
 		f.awaits.Store(nil)
 	} else if was := f.awaits.Swap(new(api.UncheckedError(what))); was == nil || was.Error() != what {

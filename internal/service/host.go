@@ -30,6 +30,8 @@ type Host struct {
 	barring bool // some clients from them; touched only in the runner's turns
 	origin  time.Time
 
+	storeSilent atomic.Bool // as the protocol last said
+
 	leaseTimer *time.Timer
 	leaseArmed atomic.Bool
 	arming     sync.Mutex // or new work could set the timer for its whole lease, just after a search had set it for less
@@ -44,6 +46,10 @@ type OpenCall = steps.Call[*openWork]
 // An openWork is the holder of one of the store's works.
 type openWork = steps.Holder[api.Work]
 
+// errStoreSilent ends a call at once, since its try would hold locks elsewhere for as long as it waited. One at a time
+// is let through, in case the store works after all.
+const errStoreSilent = api.UncheckedError(protocol.StoreIsDown)
+
 // begin returns the work in a holder, which the first caller begins.
 func (h *Host) begin(ctx context.Context, w *openWork, service string, info api.WorkInfo) (api.Work, error) {
 	if err := h.p.refusal(); err != nil {
@@ -54,7 +60,12 @@ func (h *Host) begin(ctx context.Context, w *openWork, service string, info api.
 	}
 	info.KeyRetention = max(h.p.cfg.KeyRetention, time.Millisecond)
 	h.p.sharding.NoteBegun(w)
-	work, err := w.Begin(func() (api.Work, error) { return h.store.Begin(ctx, service, info) })
+	work, err := w.Begin(func() (api.Work, error) {
+		if h.storeSilent.Load() && h.rooms.Open(service) > 1 {
+			return nil, errStoreSilent
+		}
+		return h.store.Begin(ctx, service, info)
+	})
 	if err == steps.ErrEnded {
 		err = api.ErrWorkEnded
 	}

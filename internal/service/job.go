@@ -253,7 +253,7 @@ func (p *Participant) Review(floors []protocol.Epoch) {
 			return err
 		})
 		if err != nil && p.ctx.Err() == nil {
-			p.logger.Warn("could not review the store; trying again", "err", err)
+			p.warnings.warn(p.logger, "could not review the store; trying again", "err", err)
 		} else if err == nil {
 			for _, part := range p.overdue.review(time.Now(), held) {
 				p.logger.Warn("the store has held a part for a long time, and keeps its locks. Ask `keelwright tx` why", "tx", part.ID, "service", part.Service)

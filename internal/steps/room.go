@@ -80,6 +80,16 @@ func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 	return true
 }
 
+// Open is how much work has a place at a service.
+func (rs *Rooms) Open(service string) int {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if r := rs.byService[service]; r != nil {
+		return r.open.Total
+	}
+	return 0
+}
+
 // Bar names the clients for which the store has no room, whatever their services have; see [participant.Participant.Crowding].
 func (rs *Rooms) Bar(clients []string) {
 	rs.mu.Lock()

@@ -232,6 +232,8 @@ func check(events []event, s settings) verdict {
 			c.checkUnsafe(e, all)
 		} else if e.Kind == diverted {
 			c.checkDiverted(e, all)
+		} else if e.Kind == storeDown {
+			c.checkOutage(e, all)
 		}
 	}
 	c.checkAdmissions(all)

@@ -21,12 +21,11 @@ var knownBugs = []mark{
 	{"check-10", regexp.MustCompile(withAMemberAway), []string{noNeedlessWait}, []string{
 		"long-absence", "long-absence-5", "sql-long-absence", "agent-long-absence", "minority-and-service", "agent-unsent",
 		"chaos", "chaos-5", "forged-packets", "sql-replicas", "mysql-replicas", "reserve-replicas",
+		"sql-database-outage", "joined-database-outage",
 	}},
 	{"check-4202", regexp.MustCompile(repeatedInAPause), []string{answered, noNeedlessWait}, []string{
 		"pause", "pause-6", "steps-pause", "sql-steps-pause", "pause-operator", "steps-pause-operator",
 	}},
-	{"check-4204", regexp.MustCompile(`too busy.*acceptor-\d queued for a processor [\d.]+s a second`), []string{stallsCostTime}, []string{"vandal"}},
-	{"check-4204", slightlyLateBeside(`\S+`), []string{locksFreed}, []string{"vandal"}},
 	{"record-2201", slightlyLateBeside("vessel-server"), []string{locksFreed}, []string{"mysql-replicas"}},
 	{"open-21", regexp.MustCompile("looked-up unknown|no answer with everything mended"), []string{answeredTypo}, []string{"groups"}},
 	{"open-24", regexp.MustCompile(inAnOlderSeries), []string{locksFreed, answered, answeredTypo, noFrozenLock, noNeedlessWait}, []string{

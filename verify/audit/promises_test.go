@@ -47,6 +47,6 @@ var rules = []string{
 	lastResort, drains, catchesUp, stallsCostTime, keepsRunning, exercised,
 	oneCommit, sawWhatCommits, errorIsFinal, resultKept, readYourWrites, leaseEnds, neverOversold, resultInTime,
 	waitsASecond, ticketOnce, publishedIfCommitted, inKeyOrder, keptSecret, splitIsLogged, safeVote, slowAlone,
-	lossRefused, needsNoOperator, foreignParts, wholeHandler, keyIsPrivate, noFrozenLock,
+	lossRefused, needsNoOperator, foreignParts, wholeHandler, keyIsPrivate, noFrozenLock, failsAlone,
 	wordIsALine, booksBalance, pauseHolds, workResumes, backOnUDP, oneOwner, needsBy, redirected, repairFirst,
 }

@@ -14,6 +14,8 @@ var sqlScenarios = []scenario{
 	{"joined-reserve-replicas", reserving(habits{}), replicasAndServers},
 	{"sql-unplugged", linked(replicas(withSQLBookings)), replicasLoseDatabases},
 	{"reserve-unplugged", linked(withReservations), replicasLoseDatabases},
+	{"sql-database-outage", withSQLBookings, databaseOutage},
+	{"joined-database-outage", withJoinedCalls, databaseOutage},
 	{"sql-failover", withStandbys, failovers},
 	{"mariadb-failover", withMariaDBStandby, mariaDBFailover},
 	{"sql-unsafe-servers", onEveryDatabase.seeing("servers that stopped syncing"), unsafeServers},

@@ -21,7 +21,7 @@ const (
 	service   = "internal/service"
 )
 
-var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs)
+var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs, admissionBugs)
 
 var basicBugs = []bug{
 	// Paxos.

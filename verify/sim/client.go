@@ -133,7 +133,10 @@ func (w *world) meddle(t *transaction) {
 }
 
 // submit returns nil if the transaction has been refused.
-func (c *client) submit(t *transaction) *call {
+func (c *client) submit(t *transaction) *call { return c.submitWithin(t, 0) }
+
+// submitWithin is submit with a [coreclient.Call.MaxWait].
+func (c *client) submitWithin(t *transaction, maxWait time.Duration) *call {
 	switch t.custody {
 	case refused:
 		return nil
@@ -144,7 +147,7 @@ func (c *client) submit(t *transaction) *call {
 	}
 	m := t.Submit
 	m.Again = t.custody == shared
-	this := c.call(t, m)
+	this := c.call(t, m, maxWait)
 	if c.w.chance(c.w.impatience) {
 		c.insist(t, this, c.w.between(100*ms, 4*time.Second))
 	}
@@ -162,13 +165,13 @@ func (c *client) insist(t *transaction, last *call, patience time.Duration) {
 		c.cancel(last)
 		m := t.Submit
 		t.custody, m.Again = shared, true
-		next := c.call(t, m)
+		next := c.call(t, m, 0)
 		next.since = last.since
 		c.insist(t, next, patience)
 	})
 }
 
-func (c *client) lookUp(t *transaction) { c.call(t, protocol.Submit{ID: t.ID}) }
+func (c *client) lookUp(t *transaction) { c.call(t, protocol.Submit{ID: t.ID}, 0) }
 
 func (c *client) giveUp(t *transaction) {
 	if i := slices.IndexFunc(c.calls, func(x *call) bool { return x.Submit.ID == t.ID }); i >= 0 {
@@ -183,10 +186,10 @@ func (c *client) cancel(this *call) {
 	c.calls = slices.DeleteFunc(c.calls, func(x *call) bool { return x == this })
 }
 
-func (c *client) call(t *transaction, m protocol.Submit) *call {
+func (c *client) call(t *transaction, m protocol.Submit, maxWait time.Duration) *call {
 	w, this := c.w, &call{since: c.w.now}
 	w.logf("%s calls for %v: ops %d, again %v", c.name, m.ID, len(m.Ops), m.Again)
-	this.Call = coreclient.Call{Submit: m, Done: func(r coreclient.Result) {
+	this.Call = coreclient.Call{Submit: m, MaxWait: maxWait, Done: func(r coreclient.Result) {
 		w.logf("%s is told of %v: %+v", c.name, m.ID, coreclient.Result{Outcome: r.Outcome, Why: r.Why, RetryAfter: r.RetryAfter}) // with no address in it
 		c.calls = slices.DeleteFunc(c.calls, func(x *call) bool { return x == this })
 		w.onWaitEnded(c.wait(this))

@@ -76,6 +76,9 @@ func (p *participant) job(delay time.Duration, effect, report func()) {
 		p.freeAt = max(p.freeAt, w.now) + w.jobTime
 		delay += p.freeAt - w.now
 	}
+	if p.store.suffers(hangs) {
+		delay += p.store.outageEnds - w.now
+	}
 	w.after(delay+w.between(10*us, 2*ms), func() {
 		if p.store.power != power || p.life != life && w.chance(0.5) {
 			return
@@ -90,6 +93,10 @@ func (p *participant) job(delay time.Duration, effect, report func()) {
 func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span, client string) {
 	w := p.w
 	w.onPrepare(part)
+	if p.store.cannotWrite() {
+		p.job(0, func() {}, func() { p.machine.Prepared(p.clock(), part, &protocol.Why{Cause: protocol.Failed}) })
+		return
+	}
 	var delay time.Duration
 	if t := w.byID[part.ID]; t.takes > 0 && t.Ops[0].Service == part.Service {
 		delay = t.takes
@@ -130,6 +137,10 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 		return
 	}
 	w.onLearn(p, part, outcome)
+	if p.store.cannotWrite() {
+		p.job(0, func() {}, func() { p.machine.Finished(p.clock(), part, false) })
+		return
+	}
 	ok, lost := !w.chance(w.storeErrors), false
 	noted := ok && w.claims && !w.uncounted && outcome == protocol.Aborted && p.machine.MayBeListed(part)
 	p.job(0, func() {
@@ -151,12 +162,12 @@ func (p *participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 }
 
 func (p *participant) Recover(part protocol.Part, raise protocol.Register) {
-	ok := !p.w.chance(p.w.storeErrors) && !p.w.recoveriesFail
+	ok := !p.w.chance(p.w.storeErrors) && !p.w.recoveriesFail && !p.store.cannotWrite()
 	var r protocol.Record
 	p.job(p.w.answerTime, func() {
 		if ok {
 			r = p.store.recover(part, raise)
-		} else if p.w.chance(0.5) {
+		} else if !p.store.cannotWrite() && p.w.chance(0.5) {
 			p.store.recover(part, raise)
 		}
 	}, func() { p.machine.Recovered(p.clock(), part, r, ok) })
@@ -174,7 +185,7 @@ func (p *participant) Sync() {
 }
 
 func (p *participant) Review(floors []protocol.Epoch) {
-	ok := !p.w.chance(p.w.storeErrors)
+	ok := !p.w.chance(p.w.storeErrors) && !p.store.suffers(refusesCalls) && !p.store.suffers(failsReviews)
 	var held []protocol.Part
 	p.job(0, func() {
 		if ok {

@@ -24,6 +24,9 @@ const (
 // swampedPause is the least time between two tries at an acceptor that is swamped, where each refusal takes CPU from the rest.
 const swampedPause = 400 * time.Millisecond
 
+// lookupRate is how many more questions than answers a client's lookups may have, while the acceptors queue.
+var lookupRate = flow.Rate{Burst: 256, Interval: 10 * time.Millisecond}
+
 // The window (window.go).
 const (
 	// MaxSubmissions is the most that a client holds, in its window and in line.

@@ -34,13 +34,30 @@ var Overloaded = Result{Why: protocol.Why{Cause: protocol.Busy}, RetryAfter: flo
 func (w *window) vacate(e *request, to place) {
 	switch e.place {
 	case inside:
-		w.Add(&w.InFlight, -1)
+		w.exempt(e)
+		e.exempt = false
 		w.bytes -= e.submit.PayloadBytes()
 	case queued:
 		w.Waiting.Remove(e.inLine)
 	}
 	if e.place = to; e.overdue && to != sentBack {
 		e.overdue, w.overdue = false, w.overdue-1
+	}
+}
+
+// exempt stops counting a request that is in flight.
+func (w *window) exempt(e *request) {
+	if e.place == inside && !e.exempt {
+		e.exempt = true
+		w.Add(&w.InFlight, -1)
+	}
+}
+
+// exemptIfStuck makes room in place of a transaction that has outlasted P4's five seconds. It waits for a service that
+// is down, perhaps for hours, and enough of those would shut out all other work.
+func (c *Client) exemptIfStuck(e *request) {
+	if c.Now-e.letInAt >= flow.LockTime {
+		c.window.exempt(e)
 	}
 }
 

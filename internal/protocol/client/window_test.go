@@ -105,6 +105,21 @@ func TestHalfASecondWithNoRoomRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestTransactionsThatAreStuckLeaveTheWindowToOthers(t *testing.T) {
+	for waited, want := range map[time.Duration]int{3 * time.Second: 0, 7 * time.Second: 1} {
+		b := newBench()
+		for range firstWindow {
+			b.submit()
+		}
+		for b.sent = nil; b.now < time.Second+waited; {
+			b.step(0, nil)
+		}
+		if b.submit(); len(b.sent) != want {
+			t.Errorf("after %v, %d were sent, want %d", waited, len(b.sent), want)
+		}
+	}
+}
+
 func TestOneLongRetryAfterDoesNotUseUpAllOfTheWait(t *testing.T) {
 	b := newBench()
 	b.submit()

@@ -59,6 +59,10 @@ const (
 	// CongestedAfter is the same for one link, which is only a part of the way.
 	CongestedAfter = 150 * time.Millisecond
 
+	// BackedUp is how long a link's messages wait in queues before work that can wait, or go another way, leaves it
+	// alone.
+	BackedUp = 20 * time.Millisecond
+
 	// LeastInFlight is the floor of every limit. Only a congested link or a time-out brings one so low.
 	LeastInFlight = 32
 
@@ -98,6 +102,10 @@ const (
 
 	// The reciprocal rises by at least this part of the share of conflicts, and falls by so much each time that all the tries in flight end without.
 	tighten, loosen = 1.0 / 3, 0.01
+
+	// Work is taken for hopeless from so many retries on. At most maxExcuses are kept for it, so a hot row that follows
+	// is soon noticed.
+	hopelessRetries, maxExcuses = 2, 32
 
 	// One round divides the bound by at most deepestCut, since it may have met a stall.
 	deepestCut = 16

@@ -15,8 +15,11 @@ type Contention struct {
 	// Cuts counts the times that the bound has fallen. A try shows the effect of only those that came before it.
 	Cuts int
 
+	// excuses is how many of the next conflicts are put down to stuck holders; see [Contention.Retried].
+	excuses int
+
 	// This round.
-	tries, conflicts, quick int
+	tries, conflicts, excused, quick int
 }
 
 // NewContention returns the loosest bound for so many tries. A burst beyond it waits for a round or two, where it holds no locks.
@@ -33,16 +36,22 @@ func (c *Contention) Ended(cuts int, took time.Duration, conflict bool, inFlight
 		return
 	}
 	if c.tries++; conflict {
-		c.conflicts++
+		if c.conflicts++; c.excuses > 0 {
+			c.excuses, c.excused = c.excuses-1, c.excused+1
+		}
 	} else if took < quickCommit {
 		c.quick++
 	}
 	turnover := min(inFlight, c.Max(), longestRound)
-	if c.tries < turnover || c.tries < shortestRound && c.conflicts < tellingConflicts {
+	telling := c.conflicts - c.excused
+	if c.tries < turnover || c.tries < shortestRound && telling < tellingConflicts {
 		return
 	}
+	if 2*c.conflicts > c.tries { // then any work would keep failing, whoever holds its rows
+		telling = c.conflicts
+	}
 	// The lower the bound, the likelier it is that the conflicts which remain are somebody else's doing.
-	share, tolerated := float64(c.conflicts)/float64(c.tries), max(toleratedConflicts, toleratedWhenQuick*c.tightness)
+	share, tolerated := float64(telling)/float64(c.tries), max(toleratedConflicts, toleratedWhenQuick*c.tightness)
 	if 2*c.quick > c.tries-c.conflicts { // so it is not queues that keep rows held
 		tolerated = toleratedWhenQuick
 	}
@@ -52,9 +61,17 @@ func (c *Contention) Ended(cuts int, took time.Duration, conflict bool, inFlight
 	} else {
 		c.tightness = max(c.tightness-loosen*float64(c.tries)/float64(turnover), min(c.tightness, NewContention(inFlight).tightness))
 	}
-	c.tries, c.conflicts, c.quick = 0, 0, 0
+	c.tries, c.conflicts, c.excused, c.quick = 0, 0, 0, 0
 }
 
-// Covers reports whether a try needs room after so many retries. Work that keeps failing while most commits wants a row
-// whose holder is stuck, and must not use up the room of the rest.
-func (c *Contention) Covers(retries uint8) bool { return retries <= 1 || c.Max() <= 2 }
+// Retried takes a retry that has met a conflict. Work that keeps failing while most commits wants a row whose holder is
+// stuck, and no bound would help it. Its first try has been counted by now, so a later one is excused in its place.
+func (c *Contention) Retried(retries uint8) {
+	if retries == hopelessRetries {
+		c.excuses = min(c.excuses+1, maxExcuses)
+	}
+}
+
+// Covers reports whether a try needs room after so many retries. Such hopeless work must not use up the room of the
+// rest.
+func (c *Contention) Covers(retries uint8) bool { return retries < hopelessRetries || c.Max() <= 2 }

@@ -16,7 +16,7 @@ const (
 	// slowHandlerTime is left to a handler however slow its store is. A service that takes two seconds must still commit.
 	slowHandlerTime = 2200 * time.Millisecond
 
-	// finishInterval is how soon a store that failed to apply an outcome is asked again.
+	// finishInterval is how soon a store that has failed to apply an outcome, or a review, is asked again.
 	finishInterval = 100 * time.Millisecond
 
 	// outcomeHorizon is how long a store may need to apply all the outcomes that it owes or soon will.
@@ -69,6 +69,10 @@ const (
 
 	// reviewPatience is how long a review may take before new work goes to other replicas, if there are any.
 	reviewPatience = time.Second
+
+	// So many parts that the store could neither prepare nor discard show that it is failing, even if it can be read.
+	// Each waits in memory, so new ones must be refused.
+	maxUndiscarded = 32
 
 	// shownFor is how long we remember having shown a part for a report, which spares a ballot's second phase the wait.
 	shownFor = 5 * time.Second

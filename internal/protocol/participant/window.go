@@ -35,6 +35,7 @@ type window struct {
 	inLine                 map[protocol.ID]waitingTransaction
 	refused                map[protocol.ID]bool // those that have had a vote of busy, and no outcome yet
 	answeredAt             protocol.Time        // the store's last answer
+	preparedAt             protocol.Time        // its last that was a yes
 	workedAt, workingSince protocol.Time        // its last that shortened a queue, and the first of those since a pause
 }
 
@@ -107,6 +108,7 @@ func (p *Participant) notePrepareBegun(s *localPart, m protocol.Prepare) {
 // notePrepareEnded follows a Prepare. A refusal may have come without any wait, so it overtakes nothing.
 func (p *Participant) notePrepareEnded(s *localPart, prepared bool) {
 	if p.count(s, deciding); prepared {
+		p.preparedAt = p.Now
 		p.noteAnswer(s.follows)
 	} else {
 		p.noteAnswer(min(s.follows, p.passed+1))

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -16,6 +17,17 @@ func (rt *Router) behind(id protocol.AcceptorID) time.Duration {
 		return 0
 	}
 	return rt.Net.Behind(rt.Now, rt.ContactOf(id).peer)
+}
+
+// BackedUp reports whether messages to any member that answers for a series wait in queues, for longer than a lost
+// packet explains.
+func (rt *Router) BackedUp(s protocol.SeriesID) bool {
+	g := rt.Answering(s)
+	return slices.ContainsFunc(rt.Online, func(id protocol.AcceptorID) bool {
+		c := rt.ContactOf(id)
+		return id.Group() == g && c.Serving() &&
+			rt.behind(id) >= flow.BackedUp+suspicionRoundTrips*rt.Net.Distance(c.peer)
+	})
 }
 
 // congested allows for a link's length. A dead acceptor is behind too, for the round trips that it takes to suspect it.
