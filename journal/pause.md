@@ -22,7 +22,19 @@ counts too. And a group that retires during the pause must still vouch for it.
 At first the stamps waited only 100 ms for more than a majority. On a busy machine one acceptor missed that, and the pause then failed when another stopped.
 Now every member is waited for before any work is held back.
 
-The check assumes that no acceptor is resumed, during the pause, from a snapshot of its memory that was taken during the same pause.
+## An acceptor that is resumed
+
+The check first assumed that no acceptor is resumed, during the pause, from a snapshot of its memory that was taken during the same pause. Such an acceptor has its old stamp back,
+so one of them could hide a commit. Now the services also count their commits, and a count that has moved fails the pause.
+
+| option | why not, or why |
+| --- | --- |
+| Always demand a wide quorum of stamps | With three acceptors, no backup could be made while one is down. |
+| A count in each store | A SQL store would update one row in every commit, and every store would need a new method. |
+| A count in each replica's memory (chosen) | It costs a commit one look in a map, which is empty until the first pause. The acceptors list the replicas, and each is asked. |
+
+A replica that starts or stops loses its count. To fail the pause for that would let any deployment break a backup. But stores can disagree only about a transaction that two of them share,
+so one store may go uncounted. With more, the pause needs a wide quorum of stamps. A replica that both starts and ends inside the pause is listed by nobody, and is not seen.
 
 ## Where work waits
 

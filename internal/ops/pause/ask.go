@@ -100,6 +100,7 @@ type operator struct {
 	absent        []protocol.AcceptorID                        // not waited for
 	first, latest map[protocol.AcceptorID]protocol.PauseReport // of step 1, and of the last round
 	firstLayout   protocol.Layout
+	firstCounts   commitCounts
 }
 
 func connect(ctx context.Context, p *config.Profile, services []string) (*operator, error) {

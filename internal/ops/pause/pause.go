@@ -6,6 +6,7 @@
 //  1. Each acceptor that answers gives a stamp, which changes if it accepts a commit for the services, or may have missed one.
 //  2. Each store is then seen to hold no part, and no copy of another shard's rows. Any replica can tell, unless it has been superseded, so it is asked through a majority of each group.
 //  3. A majority of each group then still has the stamps of step 1.
+//  4. Each replica gives a count of its commits, which must not move either; see counts.go.
 //
 // The second check compares with the same stamps. Take a transaction that ever commits. If an acceptor had accepted that by
 // step 1, every part was prepared by then, and so was applied by the first step 2. Otherwise it was not chosen by the
@@ -101,7 +102,7 @@ func (o *operator) survey(ctx context.Context) error {
 // drain waits until a check passes.
 func (o *operator) drain(ctx context.Context) error {
 	for why := errors.New("their transactions are still under way; `keelwright pending` says for whom they wait"); ; {
-		o.first = nil
+		o.first, o.firstCounts = nil, nil
 		err := o.askAcceptors(ctx)
 		if err == nil && !slices.ContainsFunc(slices.Collect(maps.Values(o.latest)), func(r protocol.PauseReport) bool { return r.UnderWay > 0 }) {
 			o.first, o.firstLayout = o.latest, o.layout
@@ -117,8 +118,20 @@ func (o *operator) drain(ctx context.Context) error {
 	}
 }
 
-// check is steps 2 and 3.
+// check is steps 2 to 4.
 func (o *operator) check(ctx context.Context) error {
+	for {
+		if err := o.checkStamps(ctx); err != nil {
+			return err
+		}
+		if again, err := o.checkCounts(ctx); !again || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// checkStamps is steps 2 and 3.
+func (o *operator) checkStamps(ctx context.Context) error {
 	for asked := -1; asked < len(o.stores); { // a new shard may come to light
 		asked = len(o.stores)
 		if err := o.askStores(ctx, true); err != nil {
@@ -157,6 +170,10 @@ func (o *operator) change(a protocol.AcceptorID) string {
 
 // lacksMajority returns a group, unless it had retired by step 1, of which no majority counts.
 func (o *operator) lacksMajority(counts func(protocol.AcceptorID) bool) (_ protocol.GroupID, found bool) {
+	return o.lacksQuorum(quorum.Majority, counts)
+}
+
+func (o *operator) lacksQuorum(needed func(int) int, counts func(protocol.AcceptorID) bool) (protocol.GroupID, bool) {
 	for _, g := range o.layout.Groups {
 		if o.first == nil && g.Stage == protocol.Retired || o.firstLayout.Retired(g.ID) {
 			continue
@@ -167,7 +184,7 @@ func (o *operator) lacksMajority(counts func(protocol.AcceptorID) bool) (_ proto
 				n++
 			}
 		}
-		if n < quorum.Majority(len(g.Hosts)) {
+		if n < needed(len(g.Hosts)) {
 			return g.ID, true
 		}
 	}
