@@ -113,7 +113,7 @@ func TestAnUnknownFormatIsRefused(t *testing.T) {
 	var newer checkpoint
 	newer.set([]byte{keyCheckpoint}, []byte{formatVersion + 1})
 	check(t, errors.Join(db.tables.write(&newer), db.Close()))
-	if _, err := Open("db", nil, WithFS(fs)); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 4") {
+	if _, err := Open("db", nil, WithFS(fs)); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 5") {
 		t.Fatalf("Open = %v, want it to name the format", err)
 	}
 }

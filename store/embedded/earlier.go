@@ -133,9 +133,8 @@ func (e *earlier) row(name string) (state, error) {
 	return e.tables.row(name)
 }
 
-// mark is [checkpoint.mark] with another version.
+// mark is [checkpoint.mark] for what has been read.
 func (e *earlier) mark(cp *checkpoint, version byte) {
 	cp.through = e.through
-	cp.mark(e.lastEntry)
-	cp.writes[len(cp.writes)-1].value[0] = version
+	cp.mark(version, e.lastEntry)
 }

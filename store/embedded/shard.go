@@ -54,6 +54,19 @@ func (db *DB) slotOf(key string) shard.Slot {
 // InitSlots is for [keelwright.Serve].
 func (db *DB) InitSlots(ctx context.Context, name string, record []byte) error {
 	db.servedAs.Store(&name)
+	if !db.hasFormat3() {
+		return db.initSlots(ctx, name, record)
+	}
+	if err := db.noteSeeded(ctx, shard.Service(name)); err != nil {
+		return err
+	}
+	if err := db.initSlots(ctx, name, record); err != nil {
+		return err
+	}
+	return db.leaveFormat3(ctx, shard.Service(name))
+}
+
+func (db *DB) initSlots(ctx context.Context, name string, record []byte) error {
 	if records, err := db.ReadSlots(ctx); err != nil {
 		return err
 	} else if len(records) > 0 {

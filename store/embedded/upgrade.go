@@ -22,7 +22,7 @@ const (
 
 // Upgrade brings a store of an earlier build up to date, and reports whether there was anything to do.
 // It refuses one that holds a part, or is open, and then changes nothing. If it is interrupted, run it again.
-// The command `keelwright upgrade-store` calls it; see docs/guides/releasing.md.
+// The command `keelwright upgrade-store` calls it; see docs/guides/upgrading.md.
 func Upgrade(dir string, opts ...Option) (upgraded bool, err error) {
 	s := settings{fs: vfs.Default}
 	for _, opt := range opts {

@@ -43,6 +43,8 @@ var checks = []check{
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*|TestAShownPartIsGiven.*|TestANewStoreWaits.*|TestAStoreThatKeepsNoNotes.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
+	{"earlier stores", []string{store}, false, goTest(store, "TestARepairSparesTheRows.*")},
+	{"earlier programs", []string{"internal/wire"}, false, goTest("internal/wire", "TestAProgramFromBefore.*")},
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*|TestADeclineAtOneShard.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, service, client}, false, goTest("internal/apitest", "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*")},

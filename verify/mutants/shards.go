@@ -64,6 +64,12 @@ var shardBugs = []bug{
 	{"unfenced-part-not-drained", "A slot moves while a part from before the split is held.", []edit{
 		{shardHost, "now, true; len(now) > 0 {", "now, true; false {"},
 	}},
+	{"earlier-update-not-spared", "A repair deletes a row that a program from before shards may have updated.", []edit{
+		{store, "	if !db.hasFormat3() {", "	if true {"},
+	}},
+	{"old-service-is-served", "An acceptor works with a service from before release 3970b333.", []edit{
+		{"internal/wire", "	c.retire(own.Live)\n", ""},
+	}},
 	{"restored-shard-serves", "A restored shard serves the slots that its backup had.", []edit{
 		{shard, "return r.Phase == Doubted || r.Phase.Owned() && r.Tenure != s.Tenure", "return false"},
 	}},

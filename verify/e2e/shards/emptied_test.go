@@ -7,10 +7,7 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/client"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
-	"github.com/keelwright/keelwright/internal/steps"
 )
 
 func TestAFormerOwnerConfirmsOnlyWhatCannotHaveBeenLostWithItsHeir(t *testing.T) {
@@ -58,29 +55,6 @@ func TestAShardTakesNoOrderFromAnEarlierCommand(t *testing.T) {
 		t.Error("the slot is served without its rows")
 	}
 	check(b.mover().Repair(b.ctx(), 2))
-}
-
-// The Await of 28b0bb78 is this one question. Today's acceptors refuse that client, so this stands for one behind those of 9d016a19.
-func TestAClientFromBeforeShardsIsNotToldThatALostPartWasApplied(t *testing.T) {
-	t.Parallel()
-	story := func(t *testing.T, lost bool) {
-		b := newBank(t, newEmbedded).split(2)
-		b.moveOnce()
-		backup, c := b.exchange(1, b.branches[1].(embeddedBranch).dir, 0), b.dial("desk")
-		id := b.inSteps(c, customerAt(1)+"/first", customerAt(shard.Slots)+"/second").ID
-		if lost {
-			b.exchange(1, backup, 1)
-		}
-		got := (*client.Client)(c).Conn().Ask(b.ctx(), id, []client.Question{{Service: service, Kind: steps.Fetch}}, map[string][]byte{})
-		if confirmed := len(got.Silent) == 0; confirmed == lost {
-			t.Errorf("whether a part is lost is %t, and so is whether the service confirms it", lost)
-		}
-	}
-	t.Run("control", func(t *testing.T) { story(t, false) })
-	t.Run("the second shard is restored", func(t *testing.T) {
-		knownbug.Fails(t, "open-7")
-		story(t, true)
-	})
 }
 
 func TestAMoveThatIsRefusedLeavesNoCopyToHoldUpAPause(t *testing.T) {
