@@ -50,7 +50,6 @@ IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = {{literal .Effect.Table}}:
 CREATE OR REPLACE FUNCTION {{.Schema}}.keelwright_parse_{{.Name}}{{template "parser"}};
 CREATE OR REPLACE FUNCTION {{.Schema}}.{{.Name}}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = {{.SearchPath}}, pg_temp SET jit = off AS ${{.Name}}$
 DECLARE
-	keelwright_callers text;
 	keelwright_holder bytea;
 BEGIN
 	{{- with .Effect}}
@@ -58,14 +57,6 @@ BEGIN
 	{{- if eq .Kind "take"}}
 	IF TG_OP = 'UPDATE' AND {{template "states a difference"}} THEN
 		{{- template "check difference" .}}
-	END IF;
-	{{- else}}
-	-- A routine of 28b0bb78 that is not amended (setup.go) does not say whose step it runs. Its own statements are known by where they take their keys from.
-	IF pg_trigger_depth() = 1 AND coalesce(current_setting('keelwright.part', true), '') = '' THEN
-		GET DIAGNOSTICS keelwright_callers = PG_CONTEXT;
-		IF strpos(split_part(keelwright_callers, E'\n', 2), {{literal (printf "jsonb_array_elements(x.effect -> %s) AS u" (literal .Name))}}) > 0 THEN
-			RETURN NULL;
-		END IF;
 	END IF;
 	{{- end}}
 	-- The regclass has the session plan this again when the table is altered.
@@ -340,6 +331,7 @@ It has no dynamic SQL, for which joined work of 28b0bb78 would be refused.
 {{- define "other holders" -}}
 SELECT uses.part FROM {{template "held uses" .}}, LATERAL (SELECT {{template "key" .}}) AS w, (SELECT TG_RELID AS tableoid{{range .Key}}, OLD.{{.Column}} AS {{.Column}}{{end}}) AS t
 	WHERE {{literal .Table}}::regclass IS NOT NULL AND {{template "is another part"}}
+	AND (current_setting('keelwright.part', true) IS DISTINCT FROM 'no origin' OR NOT {{template "has no origin" .}}) -- which an operator must undo
 	AND CASE WHEN TG_OP = 'TRUNCATE' OR {{template "matches" .}} THEN NOT {{template "has another origin" .}} END
 {{- end}}
 {{- define "is another part"}}encode(uses.part, 'hex') IS DISTINCT FROM current_setting('keelwright.part', true){{end}}

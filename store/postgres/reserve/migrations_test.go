@@ -14,32 +14,63 @@ import (
 const dropTypesGuard = `DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname), ';'), '') FROM pg_constraint
 	WHERE connamespace = current_schema()::regnamespace AND conrelid <> 0 AND starts_with(conname, 'keelwright_guard_pin')); END $$;`
 
-// dropDomains leaves no trace of when this release first guarded a table.
-const dropDomains = `DO $$ BEGIN EXECUTE (SELECT 'DROP DOMAIN ' || string_agg(typname, ', ') FROM pg_type
-	WHERE typnamespace = current_schema()::regnamespace AND typname ~ '^keelwright_guard_pin.*_types$'); END $$;`
-
 func claimAndTake(hold *reserve.Hold, id string) { claimQuay(hold, id); hold.Take(quayRoom, 3, 2) }
 
 // noOrigin makes such a part one of 28b0bb78, which saved none.
 const noOrigin = `UPDATE keelwright_reserved SET effects = ARRAY['{"claim quays(id;n;)": [["1", "7"]], "take quays.n(id)": [["2", 3, 0]]}'::jsonb]`
 
-func TestAnEarlierReleasesPartUndoesNothingInANewerTable(t *testing.T) {
+// The log and the table are the same if the table has been replaced under the part, or the part has been written again since.
+func TestOnlyAnOperatorUndoesAPartWithNoOrigin(t *testing.T) {
 	t.Parallel()
-	for _, row := range []string{`(1, 10)`, `(2, 10)`, `(1, 10);` + noOrigin, `(2, 10);` + noOrigin} { // those last are then written again
+	const replace = `DROP TABLE quays;` + quayTable + `; INSERT INTO quays VALUES `
+	for _, change := range []string{`SELECT`, replace + `(1, 14)`, replace + `(2, 14)`, replace + `(2, 14);` + noOrigin} {
 		h := emptyHarbor(t)
 		h.Do(quayTable, `INSERT INTO quays VALUES (2, 10)`)
 		h.serve(claimAndTake, quays, quayRoom)
 		h.ok(h.send(1, "1"))
-		h.Do(noOrigin, `DROP TABLE quays`, quayTable, `INSERT INTO quays VALUES `+row)
+		h.Do(noOrigin, change)
 		h.serve(claimQuay, quays, quayRoom)
-		h.want(h.abort(1), errFailed, "has been replaced")
-		h.wantNumber(`SELECT sum(n) FROM quays`, 10)
-		h.Do(adjusting + `DELETE FROM quays`) // as the error says
+		err := h.abort(1)
+		h.want(err, errFailed, "did not save which table")
+		h.wantNumber(`SELECT sum(n) FROM quays`, 14)
+		h.Do(regexp.MustCompile(`SET LOCAL keelwright.part = '[^']+'`).FindString(err.Error()) + `;` + adjusting + `DELETE FROM quays`)
 		h.ok(h.abort(1))
 	}
 }
 
-// A part that may run the application's code is refused before its vote. Any other waits for an operator if it aborts.
+func TestAnOperatorGetsPastEveryPartWithNoOriginAndNoOther(t *testing.T) {
+	t.Parallel()
+	const remedy = `SET LOCAL keelwright.part = 'no origin';` + adjusting + `DELETE FROM quays`
+	h := emptyHarbor(t)
+	h.Do(quayTable, `INSERT INTO quays VALUES (2, 10)`)
+	take := func(hold *reserve.Hold, _ string) { hold.Take(quayRoom, 3, 2) }
+	h.serve(take, quayRoom)
+	h.ok(h.send(1, ""))
+	h.ok(h.send(2, ""))
+	h.Do(`UPDATE keelwright_reserved SET effects = array_fill('{"take quays.n(id)": [["2", 3, 0]]}'::jsonb, ARRAY[cardinality(effects)])
+		WHERE cardinality(effects) > 0`)
+	h.serve(take, quayRoom)
+	h.ok(h.send(3, ""))
+	h.want(h.try(remedy), errFailed, pinned)
+	h.ok(h.commit(3))
+	h.want(h.abort(1), errFailed, "did not save which table")
+	h.Do(remedy)
+	h.ok(h.abort(1), h.abort(2))
+}
+
+func TestAPartWithNoOriginKeepsItsTypesAndCommits(t *testing.T) {
+	t.Parallel()
+	h := emptyHarbor(t)
+	h.Do(quayTable, `INSERT INTO quays VALUES (2, 10)`)
+	h.serve(claimAndTake, quays, quayRoom)
+	h.ok(h.send(1, "1"))
+	h.Do(noOrigin)
+	h.want(h.try(`ALTER TABLE quays ALTER id TYPE int USING id - 1`), errFailed, "keelwright pause")
+	h.serve(claimQuay, quays, quayRoom)
+	h.ok(h.commit(1))
+	h.wantNumber(`SELECT sum(n) FROM quays`, 14)
+}
+
 func TestAnAbortSparesAChildThatIsOlderThanItsClaim(t *testing.T) {
 	const (
 		orphan = `SET LOCAL session_replication_role = replica; INSERT INTO fees VALUES (1)`
@@ -183,21 +214,13 @@ func TestAnAbortIsAppliedIfItWouldCascadeToNoOrphan(t *testing.T) {
 func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
 	const offAndOn = `ALTER TABLE quays DISABLE TRIGGER USER; ALTER TABLE quays ENABLE TRIGGER USER`
 	for name, c := range map[string]struct {
-		use              func(*reserve.Hold, string)
-		bug, log, change string
+		use         func(*reserve.Hold, string)
+		bug, change string
 	}{
-		"control":                               {claimAndTake, "", "", `ALTER TABLE quays ADD note text`},
-		"the counter was widened":               {claimAndTake, "", "", `ALTER TABLE quays ALTER n TYPE bigint`},
-		"triggers were off for a moment, claim": {claimQuay, "", "", offAndOn},
-		"triggers were off for a moment, take":  {claimAndTake, "open-16", "", offAndOn},
-
-		"keys were rewritten under an earlier release's part": {claimAndTake, "", noOrigin, `ALTER TABLE quays ALTER id TYPE int USING id - 1`},
-		"the table was replaced under an earlier release's part": {claimAndTake, "open-4", noOrigin, // which was then written again, all before the upgrade
-			`DROP TABLE quays;` + dropDomains + quayTable + `; INSERT INTO quays VALUES (1, 10);` + noOrigin},
-		// Its routines tell the guards nothing.
-		"an earlier release has made its routines": {claimAndTake, "", "", `DO $$ BEGIN EXECUTE (
-			SELECT regexp_replace(pg_get_functiondef(oid), 'keelwright[.](part|changing)', 'keelwright.unused', 'g') FROM pg_proc
-			WHERE pronamespace = current_schema()::regnamespace AND starts_with(proname, 'keelwright_step_')); END $$`},
+		"control":                               {claimAndTake, "", `ALTER TABLE quays ADD note text`},
+		"the counter was widened":               {claimAndTake, "", `ALTER TABLE quays ALTER n TYPE bigint`},
+		"triggers were off for a moment, claim": {claimQuay, "", offAndOn},
+		"triggers were off for a moment, take":  {claimAndTake, "open-16", offAndOn},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if t.Parallel(); c.bug != "" {
@@ -207,11 +230,7 @@ func TestAnAbortIsRightWhateverHasChangedSinceTheVote(t *testing.T) {
 			h.Do(quayTable, `INSERT INTO quays VALUES (2, 10)`)
 			h.serve(c.use, quays, quayRoom)
 			h.ok(h.send(1, "1"))
-			h.Do(c.log + ";")
 			t.Log("the change got", h.try(c.change))
-			if c.log != "" { // only a new replica reads the part from the log
-				h.serve(claimQuay, quays, quayRoom)
-			}
 			h.ok(h.abort(1))
 			h.wantNumber(`SELECT coalesce(sum(n), 0) FROM quays`, 10)
 		})

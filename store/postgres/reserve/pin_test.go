@@ -62,8 +62,12 @@ func TestAHeldRowStaysInPlaceUntilItsOutcome(t *testing.T) {
 				t.Errorf("an update that keeps the key got %v, and only a claim refuses it", err)
 			}
 			h.Do(adjusting + `UPDATE quays SET id = '4' WHERE id = '2'; DELETE FROM quays WHERE id = '4'`) // the control
-			h.ok(h.abort(1))
-			h.wantNumber(`SELECT coalesce(sum(n), 0) FROM quays`, before)
+			if c.after == "" {
+				h.ok(h.abort(1))
+				h.wantNumber(`SELECT coalesce(sum(n), 0) FROM quays`, before)
+			} else { // whose abort is left to an operator
+				h.ok(h.commit(1))
+			}
 			h.Do(adjusting + replaceQuay + `; TRUNCATE quays`)
 		})
 	}
