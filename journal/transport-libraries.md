@@ -22,7 +22,7 @@ is faster than ours on all four messages. It sends 4 to 12% more bytes, or 47% m
 
 So speed does not justify writing the codec by hand. **It stays all the same,** for these reasons.
 
-- The same encoding is in the log and the archive. A change would need a migration and a build that speaks both, or it would end [rolling upgrades](../docs/guides/releasing.md#upgrading).
+- The same encoding is in the log and the archive. A change would need a migration and a build that speaks both, or it would end [rolling upgrades](../docs/guides/upgrading.md).
 - `DecodeAtMost` stops an untrusted envelope at a number of items. Protobuf has no such limit, so it would need a pass of our own first.
 - Ids are arrays that serve as map keys. Generated types would have to be converted, which these figures leave out, or be used throughout the core.
 - The gain is under 0.2 µs a message, where the transport costs over 20.

@@ -26,7 +26,7 @@ idempotency keys and results. A store of 28b0bb78 or later needs nothing, and is
 
 First stop the clients, let the old cluster finish every part, and stop all of the service's
 replicas. A store that holds a part is refused, and is not changed. If this is interrupted,
-run it again. There is no way back but a backup. See docs/guides/releasing.md.`,
+run it again. There is no way back but a backup. See docs/guides/upgrading.md.`,
 		Example: `  keelwright upgrade-store --embedded /var/lib/vessel
   keelwright upgrade-store --postgres postgres://owner@db/yard
   keelwright upgrade-store --mariadb 'owner@tcp(db)/billing'`,

@@ -24,7 +24,7 @@ const (
 	claimGrace = time.Minute
 
 	// Claims are expired this often. A replica of a SQL store dates and drops them only if no other has advanced the store's
-	// clock since its last turn. One of 28b0bb78, which would keep keys too briefly, has a turn each minute, so we must have two in less.
+	// clock since its last turn.
 	claimExpiryInterval = 20 * time.Second
 )
 

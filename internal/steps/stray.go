@@ -1,7 +1,6 @@
 package steps
 
 import (
-	"regexp"
 	"strings"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -16,7 +15,7 @@ type Stray struct {
 	Success  bool // that answer's. Otherwise it may only have been turned away
 }
 
-// A stray call reaches the client as the start of a failure's reason, which services of every release pass on.
+// A stray call reaches the client as the start of a failure's reason.
 const (
 	successMark    = "succeeded with no receipt: "
 	answeredMark   = "answered with no receipt: "
@@ -56,30 +55,5 @@ func strayOf(why *protocol.Why) Stray {
 	if answered := success || strings.HasPrefix(why.Reason, answeredMark); answered || strings.HasPrefix(why.Reason, unansweredMark) {
 		return Stray{why.Service, answered, success}
 	}
-	return unmarkedStray(why.Reason)
-}
-
-// A handler of 9d016a19 marks no reason, but has these words for a stray call. They end with what came back.
-var (
-	noReceipt = regexp.MustCompile(`(?s)(\S+) sent no receipt(?: of its own)?, so the transaction will not commit(?:.*?so that it joins\): (?:status )?(.*))?`)
-	lost      = regexp.MustCompile(`^(50[234]\b|rpc error: code = (Unav|Dead|Canc))`)
-	failed    = regexp.MustCompile(`^([45]\d\d\b|rpc error: )`)
-	succeeded = regexp.MustCompile(`^(\d\d\d\b|the call succeeded|a response with no|$)`)
-)
-
-func unmarkedStray(reason string) Stray {
-	words := noReceipt.FindStringSubmatch(reason)
-	if words == nil {
-		return Stray{}
-	}
-	switch service, answer := words[1], words[2]; {
-	case lost.MatchString(answer):
-		return Stray{Service: service}
-	case failed.MatchString(answer):
-		return Stray{Service: service, Answered: true}
-	default:
-		cutTooSoon := len(reason) == protocol.MaxReasonBytes && len(answer) < len("the call succeeded")
-		success := cutTooSoon || succeeded.MatchString(answer)
-		return Stray{service, success, success}
-	}
+	return Stray{}
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -202,8 +201,11 @@ func (d *dial) fail(now time.Duration, err error) {
 
 func (d *dial) sessionEnded(now time.Duration) {
 	d.urgent, d.mayLinger, d.retryAt = true, true, now+minRedialGap
-	own, _ := d.session.over.(refusal)
-	d.noteRefusal(now, cmp.Or(own, d.session.refusal))
+	if own, refused := d.session.over.(refusal); refused { // which the owner has logged
+		d.refusal, d.retryAt = own, now+refusedGap
+	} else {
+		d.noteRefusal(now, d.session.refusal)
+	}
 	d.fullKnocks = d.fullKnocks || d.session.mayHaveBeenBlocked()
 	// The next handshake then repeats itself slowly: a listener can tell nobody to wait until it has read their repeats.
 	d.crowded, d.hadSession, d.session = d.session.inCrowd(), true, nil

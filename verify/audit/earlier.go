@@ -12,10 +12,10 @@ import (
 	"strings"
 )
 
-// docs/guides/releasing.md says why these are the commits.
+// docs/guides/upgrading.md says why these are the commits.
 const (
 	// oldestCompatible is the oldest build from which a running cluster can be upgraded.
-	oldestCompatible = "28b0bb78a178399fd0fd79bb0e5c2a5b010b9058"
+	oldestCompatible = "3970b3339c09939e228b0ca22256f659a6c0277a"
 	// lastIncompatible has the formats before today's. This build must refuse its data and its processes.
 	lastIncompatible = "df0bf7aff9b945c2e12bd6887455d78f5775458e"
 )

@@ -10,14 +10,12 @@ import (
 	"testing"
 )
 
-// released is the oldest commit from which a running cluster can be upgraded. See docs/guides/releasing.md.
-const released = "28b0bb78"
-
-const latestRelease = "9d016a19"
+// released is the oldest commit from which a running cluster can be upgraded. See docs/guides/upgrading.md.
+const released = "3970b333"
 
 const root, appPackage = "../../..", "verify/e2e/upgrade/app"
 
-// A build is a directory that has one commit's keelwright, app, library and quays.
+// A build is a directory that has one commit's keelwright, app and library.
 type build string
 
 func (b build) program(name string) string { return filepath.Join(string(b), name) }
@@ -26,20 +24,9 @@ func (b build) program(name string) string { return filepath.Join(string(b), nam
 func compile(t *testing.T, source, version string) build {
 	dir := t.TempDir()
 	command(t, source, "go", "build", "-buildvcs=false", "-tags="+version, "-o", dir,
-		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version="+version, "./cmd/keelwright", "./"+appPackage, "./"+appPackage+"/testdata/library", "./"+appPackage+"/testdata/quays")
+		"-ldflags=-X github.com/keelwright/keelwright/internal/buildinfo.version="+version,
+		"./cmd/keelwright", "./"+appPackage, "./"+appPackage+"/testdata/library")
 	return build(dir)
-}
-
-// oldAndCurrent compiles the release and the working tree. The process that runs a marked test again takes its parent's.
-func oldAndCurrent(t *testing.T) (old, current build) {
-	const variable = "KEELWRIGHT_TEST_UPGRADE_BUILDS"
-	if both := filepath.SplitList(os.Getenv(variable)); len(both) == 2 {
-		return build(both[0]), build(both[1])
-	}
-	old, current = compile(t, checkOut(t, released, appPackage), "old"), compile(t, root, "current")
-	must(t, os.Setenv(variable, string(old)+string(filepath.ListSeparator)+string(current)))
-	t.Cleanup(func() { os.Unsetenv(variable) })
-	return old, current
 }
 
 // checkOut returns a copy of a commit's source, to which it adds a package of the working tree.

@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,47 +25,19 @@ var (
 
 func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	old, current := oldAndCurrent(t)
-	t.Run("an old replica replaces no held row", func(t *testing.T) {
-		t.Parallel()
-		checkGuard(t, old, current)
-	})
-	checkStragglers(t, old, current)
-	upgradeInBothOrders(t, old, current, (*book).refuseSix)
-}
-
-func TestARunningClusterOfTheLatestReleaseUpgradesAndLosesNothing(t *testing.T) {
-	t.Parallel()
-	source := checkOut(t, latestRelease, appPackage)
-	t.Run("an old handler hides no escaped call", func(t *testing.T) {
-		t.Parallel()
-		checkEscapes(t, source)
-	})
-	old, current := compile(t, source, "latest"), compile(t, root, "current")
+	old, current := compile(t, checkOut(t, released, appPackage), "released"), compile(t, root, "current")
 	t.Run("a service needs only a majority", func(t *testing.T) {
 		t.Parallel()
 		checkNames(t, old, current)
 	})
-	upgradeInBothOrders(t, old, current, func(*book, build) {})
-}
-
-// upgradeInBothOrders has each build of an acceptor, a client and a replica meet both builds of the others.
-func upgradeInBothOrders(t *testing.T, old, current build, beforehand func(*book, build)) {
+	// Each build of an acceptor, a client and a replica meets both builds of the others.
 	for name, sequence := range map[string][]string{"acceptors first": slices.Concat(acceptors, users), "acceptors last": slices.Concat(users, acceptors)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := newBook(newFleet(t))
-			b.createOrders(order.Services...)
-			b.init(old)
-			for _, name := range sequence {
-				b.start(name, old, true)
-			}
-			b.await("the old cluster", b.whole)
-			b.leaveHeld()
+			b, other := startOld(t, old), current // other is the build that the acceptors do not run
 			stop := b.run()
 			defer stop()
 			b.awaitProgress("the start")
-			beforehand(b, current)
 
 			// Every other process crashes, so that the new build recovers the old one's work. The two sequences differ in which.
 			for i, name := range sequence {
@@ -74,8 +47,14 @@ func upgradeInBothOrders(t *testing.T, old, current build, beforehand func(*book
 					must(t, b.processes[name].Stop())
 				}
 				b.start(name, current, slices.Contains(clients, name))
+				if name == acceptors[0] {
+					other = old
+				}
 				b.await("the cluster after the upgrade of "+name, b.whole)
 				b.awaitProgress("the upgrade of " + name)
+				if name == users[len(users)-1] {
+					b.pauseWith(other)
+				}
 			}
 			if sequence[0] == acceptors[0] {
 				b.moveToSix(current)
@@ -88,6 +67,26 @@ func upgradeInBothOrders(t *testing.T, old, current build, beforehand func(*book
 	}
 }
 
+// startOld returns a cluster that runs one build throughout, and whose stores hold parts.
+func startOld(t *testing.T, old build) *book {
+	b := newBook(newFleet(t))
+	b.createOrders(order.Services...)
+	b.init(old)
+	for _, name := range slices.Concat(acceptors, users) {
+		b.start(name, old, true)
+	}
+	b.await("the old cluster", b.whole)
+	b.leaveHeld()
+	return b
+}
+
+// pauseWith fails the test unless a build's command can pause every service, and the load goes on afterwards.
+func (b *book) pauseWith(with build) {
+	args := slices.Concat([]string{with.program("keelwright"), "pause", "--profile", b.Admin()}, order.Services)
+	command(b.T, b.Join(), append(args, "--", "true")...)
+	b.awaitProgress("a pause")
+}
+
 // leaveHeld has every store hold parts that only the new build will finish: of commits, each with a key, and of an abort.
 // The agent cannot be made to, and holds only what it has in flight when it is killed.
 func (b *book) leaveHeld() {
@@ -96,7 +95,16 @@ func (b *book) leaveHeld() {
 		b.place(order.Order{Ref: "held-" + service, KeptAt: service, InSteps: i%2 == 0, Stalls: true})
 	}
 	// The decliner keeps the key, since the client would wait for a key that is held.
-	b.place(order.Order{Ref: "held-declined", KeptAt: "embedded", DeclinedBy: "embedded", Stalls: true})
+	// Its decline may overtake the other parts' prepares, and then they hold nothing.
+	before, tries := b.reservations(), 0
+	b.await("an abort to be held", func(context.Context) error {
+		if b.reservations() > before {
+			return nil
+		}
+		tries++
+		b.place(order.Order{Ref: fmt.Sprint("held-declined-", tries), KeptAt: "embedded", DeclinedBy: "embedded", Stalls: true})
+		return errors.New("none is")
+	})
 	for service := range b.databases {
 		for ref := range b.rows(service) {
 			if strings.HasPrefix(ref, "held-") && service != "agent" {
@@ -104,6 +112,12 @@ func (b *book) leaveHeld() {
 			}
 		}
 	}
+}
+
+// reservations counts the parts that the reservation store holds.
+func (f *fleet) reservations() (held int) {
+	must(f.T, f.databases["reserve"].QueryRow(`SELECT count(*) FROM keelwright_held`).Scan(&held))
+	return held
 }
 
 // checkKeysAndOutcomes repeats every order, looks every transaction up, and waits until each commit has been applied.

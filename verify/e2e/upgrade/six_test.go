@@ -24,7 +24,7 @@ func (b *book) addSix(ctx context.Context, with build) *exec.Cmd {
 	return exec.CommandContext(ctx, with.program("keelwright"), args...)
 }
 
-// refuseSix tries to add them while the acceptors still run the release, which would ignore them.
+// refuseSix tries to add them while the acceptors still run 28b0bb78, which would ignore them.
 func (b *book) refuseSix(current build) {
 	ctx, cancel := context.WithTimeout(b.Context(), patience)
 	defer cancel()

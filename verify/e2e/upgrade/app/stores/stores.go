@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -58,6 +59,9 @@ func (report Report) Handle(req keelwright.Request, add func(ref, token string) 
 		return err
 	}
 	if o.DeclinedBy == req.Service {
+		if o.Stalls { // so that the others have parts to hold
+			time.Sleep(200 * time.Millisecond)
+		}
 		return keelwright.Decline("as the order asks")
 	}
 	token := rand.Text()

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"crypto/tls"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/transport"
+)
+
+// A versionLog is a machine that passes on the version of each session.
+type versionLog struct {
+	lobby
+	versions chan protocol.Version
+}
+
+func (l versionLog) Connected(_ protocol.Time, _ protocol.Peer, who protocol.Identity) {
+	l.versions <- who.Version
+}
+
+// nodeOffering returns a node whose handshakes offer these protocols, in place of its own.
+func nodeOffering(cfg *tls.Config, listen bool, protocols ...string) (*Node, chan protocol.Version) {
+	n, log := New(transport.Config{TLS: cfg, Listen: listen}), versionLog{versions: make(chan protocol.Version, 64)}
+	n.Endpoint = transport.NewEndpoint(transport.Config{TLS: cfg, Listen: listen, Protocols: protocols}, n)
+	n.Attach(log)
+	return n, log.versions
+}
+
+func run(t *testing.T, n *Node, seeds ...config.Acceptor) *Runner {
+	runner := must(n.Run(t.Context(), "127.0.0.1:0", seeds, n.Step))
+	t.Cleanup(func() { runner.Close() })
+	return runner
+}
+
+func receive[T any](t *testing.T, from <-chan T) (v T) {
+	t.Helper()
+	select {
+	case v = <-from:
+	case <-time.After(time.Minute):
+		t.Fatal("timed out")
+	}
+	return v
+}
+
+func TestBothEndsAgreeOnTheLatestVersionThatTheyShare(t *testing.T) {
+	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
+	server := config.NewKeyring(must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"})), time.Now)
+	ours, later := []string{Protocol}, []string{"keelwright/7", Protocol}
+	for name, c := range map[string]struct {
+		listener, dialer []string
+		want             protocol.Version
+	}{
+		"this release":        {ours, ours, protocol.Version6},
+		"an earlier dialer":   {ours, nil, protocol.Version5},
+		"an earlier listener": {nil, ours, protocol.Version5},
+		"a later dialer":      {ours, later, protocol.Version6},
+		"a later listener":    {later, ours, protocol.Version6},
+	} {
+		acceptor, atAcceptor := nodeOffering(server.TLS(), true, c.listener...)
+		client, atClient := nodeOffering(must(authority.Client("c")).TLS(), false, c.dialer...)
+		run(t, client, config.Acceptor{Address: run(t, acceptor).Addr().String()})
+		if a, b := receive(t, atAcceptor), receive(t, atClient); a != c.want || b != c.want {
+			t.Errorf("%s: the acceptor speaks %d, and the client %d", name, a, b)
+		}
+	}
+}
+
+func TestAClientFromBeforeTheReleaseIsToldToUpgrade(t *testing.T) {
+	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
+	server := must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"}))
+	acceptor, sessions := nodeOffering(server.TLS(), true, Protocol)
+	client, _ := nodeOffering(must(authority.Client("c")).TLS(), false)
+	client.IsService = true // so that it does not yield
+	runner := run(t, client, config.Acceptor{Address: run(t, acceptor).Addr().String()})
+	err := receive(t, client.Refused(t.Context(), runner, 1))
+	if !strings.Contains(err.Error(), "client/c is from before release 3970b333") || len(sessions) > 0 {
+		t.Errorf("it was told %q, and the acceptor's machine has heard of %d sessions", err, len(sessions))
+	}
+}
