@@ -46,23 +46,25 @@ func countFailed(all []*transaction) int {
 
 func TestAFailingStoreCostsOnlyTheTransactionsThatNeedIt(t *testing.T) {
 	t.Parallel()
-	// What was on its way as the store failed must wait for it. This is 60 ms of that, with two other parts each.
-	const mostFrozen = 2 * needItPerSecond * 60 / 1000
+	// What is let in before the failure shows must wait for the store. A hang is the last to show, once the service has
+	// been silent for four times as long as the others' votes take, which here is about 15 ms.
+	const showsIn = 100 * ms
 	// It is sent work until it is known to be down. One that hangs must first miss a vote deadline.
 	kinds := map[outage]time.Duration{refusesCalls: time.Second, refusesWrites: time.Second, hangs: 4 * time.Second}
 	for kind, noticedIn := range kinds {
 		t.Run(string(kind), func(t *testing.T) {
 			playOutage(t, kind, 8*time.Second, func(w *world) {
+				shownAt := w.now + showsIn
 				needIt, bystanders := w.offerMixedLoad(7 * time.Second)
 				w.runFor(time.Second - 10*ms)
-				frozen := 0
 				for _, s := range w.stores[1:] {
-					frozen += len(s.held)
+					if n := len(s.held); n > 0 && s.held[n-1].since > shownAt {
+						t.Errorf("a lock that was taken %v into the outage is frozen", s.held[n-1].since-shownAt+showsIn)
+					}
 				}
 				letIn := len(slices.DeleteFunc(needIt, func(tx *transaction) bool { return tx.custody == refused }))
-				if mostLetIn := int(noticedIn.Seconds() * needItPerSecond); frozen > mostFrozen || letIn > mostLetIn {
-					t.Errorf("%d parts kept their locks, and %d transactions were let in; want at most %d and %d",
-						frozen, letIn, mostFrozen, mostLetIn)
+				if most := int(noticedIn.Seconds() * needItPerSecond); letIn > most {
+					t.Errorf("%d transactions were let in, want at most %d", letIn, most)
 				}
 				w.runFor(200 * ms)
 				later, _ := w.offerMixedLoad(time.Second)
@@ -70,7 +72,6 @@ func TestAFailingStoreCostsOnlyTheTransactionsThatNeedIt(t *testing.T) {
 					t.Errorf("%d bystanders failed, and %d of its own transactions once it was back",
 						countFailed(bystanders), countFailed(later))
 				}
-				t.Logf("%d parts kept their locks, and %d transactions were let in", frozen, letIn)
 			})
 		})
 	}
