@@ -80,6 +80,11 @@ func (s *countingStore) Prepare(context.Context, keelwright.Request) error {
 	return nil
 }
 
+// Begin says that work is meant to pass Prepare by.
+func (s *countingStore) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {
+	return s.idleStore.Begin(ctx, service, info)
+}
+
 func TestProtocol(t *testing.T) {
 	cluster := keelwrighttest.New(t)
 	client, _ := serve(t, cluster)
