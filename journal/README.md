@@ -12,6 +12,11 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Closing wrong answers by their class
 
+- [sealing-in-the-libraries](sealing-in-the-libraries.md): Sealing a call's body in the libraries.
+- [prisma-batches](prisma-batches.md): A shared Prisma client's batches.
+- [older-contexts](older-contexts.md): A function may use no context that is older than itself.
+- [names-of-moves](names-of-moves.md): Telling two moves of one slot apart.
+- [a-name-takes-a-wide-quorum](a-name-takes-a-wide-quorum.md): A store begins work only once a wide quorum has saved its name.
 - [go-boundary](go-boundary.md): A Go handler's part is one function, and a bare context is refused.
 - [node-boundary](node-boundary.md), [python-boundary](python-boundary.md) and [java-boundary](java-boundary.md): The same contract in each library.
 - [search-postgres](search-postgres.md): A search of the faster PostgreSQL stores and the agent, and the abort that deleted another's row.
@@ -52,6 +57,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## The protocol
 
+- [versions-of-messages](versions-of-messages.md): Versions of the messages.
 - [vote-paths](vote-paths.md): Votes go through the coordinator, and on long links also straight to every acceptor.
 - [epochs](epochs.md): Outcomes are closed and forgotten in small batches.
 - [refusals](refusals.md): Only the client, which counts its copies, can know that a transaction was refused.
@@ -69,6 +75,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Bad disks and restarts
 
+- [vouching](vouching.md): Half of an even group must vouch for a majority.
 - [participants-as-acceptors](participants-as-acceptors.md): The participants stand in for an absent acceptor, so an old disk changes no answer.
 - [f-bad-disks](f-bad-disks.md): A group of 2F+1 survives F bad disks, and reports what it can beyond that.
 - [beyond-one-bad-disk](beyond-one-bad-disk.md): With more bad disks than allowed, transactions wait and do not guess.
@@ -87,6 +94,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Overload
 
+- [unknown-ids](unknown-ids.md): Work on unknown ids gets a fixed share.
+- [a-failing-store](a-failing-store.md): One service's dead database fails only the work that needs it.
 - [containment](containment.md): Slow services are asked first, and excess work is shed at the client. Partly superseded.
 - [overload](overload.md): One rule replaced nine limits.
 - [saturated-hosts](saturated-hosts.md): The services of one process share a limit, since they share a queue.
@@ -163,6 +172,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Other languages and protocols
 
+- [root-package](root-package.md): The root package holds only the API.
 - [joined-calls](joined-calls.md): Transactions travel through an application's own HTTP and gRPC calls.
 - [agent](agent.md): The agent's HTTP API, and why the service keeps the record of duplicates.
 - [agent-records](agent-records.md): A service behind the HTTP API locks one record for each part.
@@ -187,6 +197,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## How it is tested
 
+- [ci](ci.md): CI runs from one queue.
 - [model-check](model-check.md): The rules are checked in every state of small clusters.
 - [simulator](simulator.md): The real code runs on seeded time, and why chance is not enough.
 - [lab-runner](lab-runner.md): The lab's faults come from a plan.

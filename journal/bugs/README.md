@@ -6,14 +6,14 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | id | what went wrong | state |
 | --- | --- | --- |
 | [core-1](core-1-a-restored-store-undid-a-saved-commit.md) | One restored store undid a saved commit at the other services | fixed |
-| [core-2](core-2-a-lying-service-changed-a-told-outcome.md) | A lying service changed a told outcome | partly open |
+| [core-2](core-2-a-lying-service-changed-a-told-outcome.md) | A lying service changed a told outcome | a limit |
 | [core-3](core-3-a-store-discarded-a-commit-that-had-expired.md) | A store discarded a committed part once its list had expired | fixed |
 | [core-4](core-4-a-profile-believed-one-acceptor.md) | A profile without `group_size` believed a single acceptor | fixed |
 | [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changed an outcome | fixed |
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
-| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | partly open |
-| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | partly open |
+| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | a limit |
+| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | a limit |
 | [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
@@ -119,7 +119,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-2](sql-2-a-take-from-a-claimed-row.md) | A committed `Take` vanished with a row that another part had claimed | fixed |
 | [sql-3](sql-3-a-handler-takes-another-role.md) | The service could not finish a part whose handler had taken another role | fixed |
 | [sql-4](sql-4-slow-outcomes-stopped-the-store.md) | A burst of slow outcomes stopped the reservation store for good | fixed |
-| [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | open |
+| [sql-5](sql-5-locks-end-before-the-outcome.md) | Joined calls lost their locks before the outcome | a limit |
 | [sql-6](sql-6-mariadb-votes-on-an-unfit-server.md) | MariaDB voted on a server that could lose the vote | fixed |
 | [sql-7](sql-7-a-late-answer-from-the-old-primary.md) | A late answer from a dead MariaDB primary counted as a vote | fixed |
 | [sql-8](sql-8-held-parts-stop-a-standby.md) | Two held parts stop a MariaDB standby, which goes on acknowledging | fixed |
@@ -482,7 +482,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-121](core-121-one-replica-held-up-a-presumed-abort.md) | One replica that could not answer kept other services' locks | fixed |
 | [core-122](core-122-a-presumed-abort-had-one-witness.md) | Only the first service could be the witness of a presumed abort | fixed |
 | [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit holds up a majority that has none | the price of an odd group |
-| [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | open |
+| [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | fixed |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
 | [core-160](core-160-a-member-that-missed-a-replacement.md) | A member that has missed a replacement counts as a lost disk, and locks wait | partly open |
@@ -539,12 +539,12 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-2004](lang-2004-a-role-that-the-agent-lacks.md) | A handler's `SET LOCAL ROLE` made a committed part that its agent could not apply | fixed |
 | [lang-2007](lang-2007-an-event-that-the-standby-lacked.md) | The relay published events that the standby lacked | fixed |
 | [limit-2](limit-2-any-service-could-call-an-agent.md) | With the cluster's CA for its callers, any service could act as an agent's client | fixed |
-| [limit-3](limit-3-a-restart-forgot-revocations.md) | A restarted service or client believes revoked acceptors | open |
+| [limit-3](limit-3-a-restart-forgot-revocations.md) | A restarted service or client believes revoked acceptors | fixed |
 | [limit-4](limit-4-a-ledger-reused-its-indexes.md) | After a restore, a ledger's consumer skipped new entries | fixed |
 | [limit-9](limit-9-an-adjustment-erased-a-reservation.md) | After `keelwright.adjusting`, a value that was written back erased a held reservation | fixed |
 | [limit-12](limit-12-a-short-restore-went-unnoticed.md) | A short restore under a running service went unnoticed | fixed |
 | [limit-14](limit-14-another-request-under-a-used-key.md) | A different request under a used key succeeded, and nothing of it was applied | fixed |
-| [limit-15](limit-15-a-used-ticket-at-another-replica.md) | A used ticket runs its handler again at another replica | open |
+| [limit-15](limit-15-a-used-ticket-at-another-replica.md) | A used ticket runs its handler again at another replica | fixed |
 | [limit-16](limit-16-the-old-machine-kept-its-key.md) | After `rejoin` on a new machine, the old one still counted towards a majority | fixed |
 | [limit-19](limit-19-a-word-in-advance.md) | A generation that was set in advance accepted a stale store | fixed |
 | [limit-20](limit-20-an-error-took-a-payload-to-the-acceptors.md) | A database's error took a payload to every admin, and to every acceptor's disk | fixed |
@@ -556,7 +556,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [loose-19](loose-19-a-test-was-fitted-to-the-board.md) | A test of the boards was changed to fit the code | fixed |
 | [open-1](open-1-one-group-admitted-a-store.md) | One group admitted a store for all | fixed |
 | [open-2](open-2-old-marks-displaced-the-latest.md) | A returning acceptor's old marks displaced the latest | fixed |
-| [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | open |
+| [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | fixed, but for a limit |
 | [open-13](open-13-a-lost-part-that-one-acceptor-knows.md) | A store works without a lost part that only an absent acceptor knows | open |
 | [open-14](open-14-a-late-repeat-and-a-plain-store.md) | A late repeat gets an error from a store that keeps no results | open |
 | [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | fixed |
@@ -630,10 +630,10 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [limit-22](limit-22-another-shard-key.md) | A changed `WithShardKey` leaves rows in the wrong shard | fixed |
 | [limit-25](limit-25-nothing-is-pruned-while-a-member-is-away.md) | While an odd group's acceptor is away, nothing is pruned | open |
 | [limit-27](limit-27-a-killed-move.md) | A killed `shard add` needs a person | fixed |
-| [open-4](open-4-a-part-with-no-origin.md) | An abort of a part that `28b0bb78` made can delete another row after its table is replaced | open |
-| [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passed some of the reservations' guards | open |
+| [open-4](open-4-a-part-with-no-origin.md) | An abort of a part that `28b0bb78` made can delete another row after its table is replaced | fixed |
+| [open-5](open-5-the-replica-role-passes-guards.md) | A writer in the replica role passed some of the reservations' guards | fixed |
 | [open-6](open-6-a-sql-shard-checks-no-row.md) | A SQL shard does not check whose rows are written | fixed |
-| [open-7](open-7-old-programs-at-a-split.md) | A program of `28b0bb78` that remains after a split can be answered wrongly | partly open |
+| [open-7](open-7-old-programs-at-a-split.md) | A program of `28b0bb78` that remains after a split can be answered wrongly | fixed |
 | [open-11](open-11-a-setting-that-no-text-shows.md) | A setting that no text shows could commit another value than the plain database | fixed |
 | [open-16](open-16-a-harmless-pause-of-triggers.md) | An aborted reservation stays held if triggers were disabled for a moment | open |
 | [open-19](open-19-routines-that-are-not-amended.md) | A replica of `28b0bb78` could not abort a claim with routines that it made after `Migrate` | fixed |
@@ -687,7 +687,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-1004](lang-1004-a-pools-listener-missed-its-caller.md) | A pool's listener did not see the handler, so a write went to another tenant | fixed |
 | [lang-1007](lang-1007-values-were-read-late.md) | A joined client of `pg` read a query's values late | fixed |
 | [lang-1008](lang-1008-a-generator-reused-its-row.md) | `executemany` wrote a generator's last row every time | fixed |
-| [lang-1009](lang-1009-hooks-ran-with-no-connection.md) | Spring's hooks ran before the outcome when it had no connection to commit | partly open |
+| [lang-1009](lang-1009-hooks-ran-with-no-connection.md) | Spring's hooks ran before the outcome when it had no connection to commit | fixed |
 | [lang-2002](lang-2002-an-object-of-a-lost-try.md) | SQLAlchemy did not save again what a lost try had saved | fixed |
 | [lang-2003](lang-2003-a-mappers-cache-kept-an-abort.md) | Hibernate's shared cache kept an aborted transaction's values | fixed |
 | [lang-2005](lang-2005-an-interceptor-inside-the-boundary.md) | An interceptor after `ServerOptions` was inside the handler's boundary | fixed |
@@ -699,16 +699,16 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-2105](lang-2105-a-refused-request-lost-its-ticket.md) | A WSGI request that was repeated after a refusal ran as an ordinary one | fixed |
 | [lang-2107](lang-2107-a-reused-key-looked-worth-retrying.md) | A library could not tell a reused key from a lost answer | fixed |
 | [lang-2108](lang-2108-a-unary-method-as-a-stream.md) | A unary gRPC method that was called as a stream always aborted | fixed |
-| [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright was told that nothing was applied | partly open |
-| [limit-7](limit-7-a-task-was-not-waited-for.md) | Python committed half a handler that did not wait for its task | partly open |
+| [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright was told that nothing was applied | fixed, but for a limit |
+| [limit-7](limit-7-a-task-was-not-waited-for.md) | Python committed half a handler that did not wait for its task | a limit |
 | [limit-17](limit-17-a-timeout-on-allof.md) | In Java, a call counted twice if it was sent again after a timeout on `allOf` | fixed |
 | [limit-18](limit-18-join-in-middleware.md) | `Join` in middleware can commit half a handler | a limit |
 | [limit-33](limit-33-a-later-call-finds-its-replica-by-chance.md) | A later joined call finds its replica only by chance | open |
 | [limit-34](limit-34-a-temporary-table-looks-like-a-migration.md) | In MySQL, anybody's temporary table makes transactions wait | open |
-| [open-12](open-12-a-kept-outside-context.md) | A write with a kept `Outside` context outlasts an abort | a limit |
+| [open-12](open-12-a-kept-outside-context.md) | A write with a kept `Outside` context outlasts an abort | fixed, but for a limit |
 | [open-17](open-17-a-missing-part-holds-up-a-retirement.md) | A part that no store holds can keep `retire` from ending | fixed |
 | [open-18](open-18-a-series-names-a-dead-disk.md) | In an even group, a series can name a dead disk for a healthy member | partly open |
-| [open-20](open-20-invented-transactions-shut-others-out.md) | A service's invented transactions have others' work refused | partly open |
+| [open-20](open-20-invented-transactions-shut-others-out.md) | A service's invented transactions have others' work refused | fixed |
 | [open-22](open-22-a-large-fleet-after-a-blackout.md) | With 4,000 endpoints on one machine, locks outlast five seconds after a blackout | open |
 | [open-25](open-25-empty-acceptors-on-very-slow-disks.md) | On very slow disks, locks outlast five seconds when two acceptors start empty | open |
 | [open-29](open-29-restarts-after-a-replacement.md) | If every member restarts after a replacement, older transactions wait as after a blackout | open |
@@ -735,9 +735,9 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-2204](core-2204-a-backup-in-a-new-cluster-reused-indexes.md) | A backup that joined a new cluster gave its ledger's indexes out again | fixed |
 | [guard-2106](guard-2106-a-revoked-acceptors-layout-is-kept.md) | Commands and the console keep a revoked acceptor's layout | fixed |
 | [limit-11](limit-11-a-standby-that-does-not-apply.md) | A standby that does not apply or sync is counted as holding votes | fixed |
-| [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | partly open |
+| [limit-13](limit-13-old-processes-are-trusted-to-be-gone.md) | Processes of an earlier release are trusted to be gone | fixed |
 | [open-3](open-3-a-kill-that-is-counted-early.md) | In MariaDB, a `KILL` that is counted early could end a wait for the standby unseen | fixed |
-| [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | open |
+| [open-10](open-10-another-programs-long-format.md) | On MySQL, another program's long XA format makes a crash lose votes | a limit |
 | [record-2001](record-2001-a-replica-loses-its-connections.md) | A MariaDB or MySQL replica that was cut off past the retention lost its connections for good | fixed |
 | [record-2007](record-2007-failing-work-keeps-a-standby-behind.md) | Failing work kept a MySQL standby behind, so the service stayed down | fixed |
 | [shard-2301](shard-2301-a-slow-drain-outlasted-its-lease.md) | On a slow MariaDB or MySQL server, a drain outlasted its lease | fixed |
@@ -764,7 +764,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [loose-20](loose-20-a-store-with-only-its-name.md) | No test had a store that had only its name | fixed |
 | [open-45](open-45-tests-skipped-in-silence.md) | Some tests skipped themselves in silence | fixed |
 | [guard-3101](guard-3101-an-active-group-was-replaced-as-joining.md) | `replace` took an active group for a joining one | fixed |
-| [guard-3102](guard-3102-a-service-keeps-a-revoked-layout.md) | A service or client keeps a revoked acceptor's layout | open |
+| [guard-3102](guard-3102-a-service-keeps-a-revoked-layout.md) | A service or client keeps a revoked acceptor's layout | fixed |
 | [lang-3001](lang-3001-a-stale-write-that-changed-the-key.md) | A stale write erased a commit if it also changed the row's key | fixed |
 | [lang-3002](lang-3002-a-rollback-dropped-a-change.md) | SQLAlchemy dropped a change after a conflict, and the rest committed | fixed |
 | [lang-3003](lang-3003-two-aborts-waited-for-each-other.md) | Two aborts waited for each other's claims for ever | fixed |
@@ -781,8 +781,8 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-3102](core-3102-one-stall-cut-a-services-limit.md) | One stall, or sixteen hung steps, cut a service's limit for everybody | fixed |
 | [core-3103](core-3103-a-move-gave-an-entry-twice.md) | A move that lost nothing gave a ledger's consumer an entry twice | fixed |
 | [core-3104](core-3104-an-idle-service-vouched-for-the-ledger.md) | One service's check let a restored ledger reuse another's lost indexes | fixed |
-| [core-3105](core-3105-a-new-group-gave-no-name.md) | A group that began on empty volumes admitted no service until its last member started | open |
-| [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md) | An emptied disk helped an empty store to a service's name, and a key committed twice | open |
+| [core-3105](core-3105-a-new-group-gave-no-name.md) | A group that began on empty volumes admitted no service until its last member started | fixed |
+| [guard-3103](guard-3103-an-emptied-disk-gave-a-name-away.md) | An emptied disk helped an empty store to a service's name, and a key committed twice | fixed |
 | [lang-3101](lang-3101-a-cancelled-call-with-an-older-agent.md) | With the agent of 9d016a19, a cancelled Python call counted beside its repeat | fixed |
 | [lang-3102](lang-3102-an-older-library-with-the-new-agent.md) | The Python library of 9d016a19, with a newer agent, does not retry a conflict that cancels another call | no bug |
 | [lang-3103](lang-3103-a-request-that-was-turned-away.md) | A request that a framework turned away with 422 was reported as escaped | open |
@@ -794,7 +794,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-3109](lang-3109-a-call-that-was-never-sent.md) | A Python call that was cancelled before it was sent ended its transaction's retries | fixed |
 | [lang-3110](lang-3110-a-known-commit-was-withheld.md) | A repeat of a committed key got *unknown* if a check before the handler answered 409 | fixed |
 | [lang-3111](lang-3111-a-drained-stream-met-a-codec.md) | Draining a gRPC stream crashed a caller that has its own codec | fixed |
-| [open-9](open-9-old-disks-in-quick-succession.md) | More than F disks can go back before the group has caught up | partly open |
+| [open-9](open-9-old-disks-in-quick-succession.md) | More than F disks can go back before the group has caught up | a limit |
 | [ops-3002](ops-3002-an-old-repair-left-no-record.md) | A repair deleted the only copy of slots that an earlier release had emptied | fixed |
 | [ops-3003](ops-3003-a-refused-move-left-its-copy.md) | A move that was refused left its copy, and no pause could begin | fixed |
 | [ops-3004](ops-3004-a-shard-kept-locking-its-table.md) | A PostgreSQL shard that lacked `TRIGGER` locked its table every two seconds | fixed |
@@ -823,7 +823,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-4101](core-4101-a-path-blocked-towards-the-dialer.md) | If only an acceptor's large packets were lost, nobody moved to TCP | fixed |
 | [lang-4003](lang-4003-a-relay-took-another-services-events.md) | In a shared database, one service's relay took another's events | fixed |
 | [lang-4004](lang-4004-a-key-outside-a-transaction.md) | Outside a transaction, a call with a key went to the first shard | fixed |
-| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | open |
+| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | fixed, but for a limit |
 | [lang-4006](lang-4006-an-ignored-refusal-at-a-shard.md) | A function that ignored a shard's refusal of its direct write committed the rest | fixed |
 | [ops-4001](ops-4001-a-move-dropped-an-heirs-columns.md) | A move dropped the columns of a table that inherits from a sharded one | fixed |
 | [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md) | After a move was made again, a repair hid a restored target's loss | fixed |
@@ -836,7 +836,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [check-4203](check-4203-a-no-whose-veto-failed.md) | The audit took a no for final although its veto had failed | fixed |
 | [core-4102](core-4102-a-trickle-shrank-the-window.md) | After a trickle, most of a burst was aborted at a store with no queue | fixed |
 | [core-4103](core-4103-an-update-just-after-start.md) | An update just after `Start` was confirmed off the record | fixed |
-| [core-4104](core-4104-a-tickets-sync-used-up-the-lease.md) | On a slow disk, the embedded store's tickets used up the lease | fixed |
+| [core-4104](core-4104-a-tickets-sync-used-up-the-lease.md) | On a slow disk, the embedded store's tickets used up the lease | open |
 | [ops-4101](ops-4101-an-emptied-backup-outranked-a-move.md) | A backup of slots that had been emptied passed for a move that was made again | fixed |
 | [ops-4102](ops-4102-listeners-were-run-on-their-own-output.md) | A `do_connect` listener that used `setdefault` still chose the wrong tenant | fixed |
 | [ops-4103](ops-4103-a-linked-authority-had-two-locks.md) | A linked authority had two locks, so issued keys missed the ledger | fixed |
@@ -846,27 +846,27 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-4101](sql-4101-a-new-name-stranded-events.md) | After a credential gained a name, its earlier events were never published | fixed |
 | [sql-4102](sql-4102-a-failed-guard-ended-the-wait.md) | A new shard's pool stopped waiting when its guard had failed | fixed |
 | [sql-4103](sql-4103-an-heir-with-its-parents-name.md) | A move took an heir for its parent if the two had one name | fixed |
-| [sql-4104](sql-4104-earlier-events-have-no-owner.md) | In a shared database, events that 9d016a19 left go to any service's broker | open |
+| [sql-4104](sql-4104-earlier-events-have-no-owner.md) | In a shared database, events that 9d016a19 left go to any service's broker | fixed |
 | [sql-4105](sql-4105-a-start-waits-for-a-standby-out-of-reach.md) | A PostgreSQL service that starts keeps its held parts' locks while no standby counts | open |
 | [core-4111](core-4111-a-noticed-disk-voted-beside-a-silent-one.md) | A noticed old disk and a silent one aborted a told commit | fixed |
 | [ops-4006](ops-4006-serving-beside-hung-disks.md) | An acceptor said that it served while a majority's disks hung | fixed |
 | [record-4005](record-4005-a-new-disk-called-a-service-invalid.md) | After one disk was emptied, `Run` called a service that was only down invalid | fixed |
 | [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md) | After a blackout on a starved machine, the window made locks last longer | partly open |
 | [core-4302](core-4302-a-logged-remedy-changed-ids.md) | The statement that a relay logged had events published under two ids | fixed |
-| [core-4401](core-4401-a-seat-goes-to-a-lost-disk.md) | An even group gives an absent member's seat to a disk that it lost long ago | open |
-| [core-4402](core-4402-a-first-start-beside-an-emptied-disk.md) | A service's first start waits while every majority includes an emptied disk | open |
+| [core-4401](core-4401-a-seat-goes-to-a-lost-disk.md) | An even group gives an absent member's seat to a disk that it lost long ago | fixed |
+| [core-4402](core-4402-a-first-start-beside-an-emptied-disk.md) | A service's first start waits while every majority includes an emptied disk | fixed |
 | [core-4403](core-4403-refusals-beside-a-starved-service.md) | Work was refused as too busy beside a SQL service that was short of CPU | open |
 | [core-4301](core-4301-a-replica-in-a-minority-got-work.md) | A replica that reached only a minority got work on which it could never vote | fixed |
-| [check-4204](check-4204-late-beside-a-flood-of-lookups.md) | Beside a client's flood of lookups, other work is refused and a lock is late | open |
+| [check-4204](check-4204-late-beside-a-flood-of-lookups.md) | Beside a client's flood of lookups, other work is refused and a lock is late | fixed |
 | [record-4301](record-4301-replicas-named-a-round-word.md) | Replicas that were refused together named words that were not random | fixed |
-| [core-4404](core-4404-a-lock-stayed-beside-a-damaged-log.md) | A lock stayed held beside a damaged log and a member that had never run | open |
+| [core-4404](core-4404-a-lock-stayed-beside-a-damaged-log.md) | A lock stayed held beside a damaged log and a member that had never run | fixed |
 | [lang-5001](lang-5001-an-own-child-was-taken-for-an-orphan.md) | An abort took its part's own child for an orphan, and was never applied | fixed |
 | [lang-5002](lang-5002-the-look-for-orphans-read-too-much.md) | The look for orphans ran a table's policies and read its heirs | fixed |
 | [lang-5003](lang-5003-an-escaped-call-and-a-key-at-a-shard.md) | With a key at a later shard, every retry sent an escaped call again | fixed |
 | [lang-5004](lang-5004-a-repeat-confirmed-a-lost-change.md) | Between a shard's restore and its repair, a keyed repeat confirmed a change that no shard had | fixed |
-| [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | open |
+| [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | fixed |
 | [lang-5011](lang-5011-a-bad-key-did-not-fail-the-try.md) | A joined call with a bad shard key was left out, and the rest committed | fixed |
-| [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | open |
+| [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | fixed |
 | [lang-5013](lang-5013-an-oversized-request-is-called-escaped.md) | A request that gRPC cannot read is reported as escaped | open |
 | [ops-5001](ops-5001-an-unused-shard-stopped-every-pause.md) | After a split was called off, the service could never be paused | fixed |
 | [ops-5002](ops-5002-the-replica-role-passed-a-shards-guard.md) | A PostgreSQL shard confirmed another shard's rows in the replica role | fixed |
@@ -876,7 +876,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [ops-5006](ops-5006-status-passed-a-revoked-shard.md) | `status NAME` passed while a revoked shard had half of the slots | fixed |
 | [ops-5007](ops-5007-a-dump-of-a-standby.md) | The guide let a backup be dumped from a standby | fixed |
 | [ops-5008](ops-5008-a-second-replacement-at-one-address.md) | A second `replace` at the same address revoked nothing, and waited | fixed |
-| [ops-5009](ops-5009-rejoin-with-no-peer-to-ask.md) | `rejoin` takes a stale profile if no peer can answer | open |
+| [ops-5009](ops-5009-rejoin-with-no-peer-to-ask.md) | `rejoin` takes a stale profile if no peer can answer | fixed |
 | [record-5001](record-5001-waiting-tries-shut-the-gate.md) | Calls that waited for a lost group shut their client off from the other | fixed |
 | [sql-5901](sql-5901-a-standby-with-slow-syncs.md) | A standby with slow syncs stops all of a service's commits | open |
 | [core-5101](core-5101-a-new-acceptor-listed-a-revoked-shard.md) | After `add` or `replace`, `status NAME` failed for a revoked shard | fixed |
@@ -884,7 +884,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [ops-5010](ops-5010-a-reminder-of-a-second-loss-was-ignored.md) | A former owner that remembered one loss ignored the reminder of a later one | fixed |
 | [ops-5011](ops-5011-a-restored-leftover-was-called-stale.md) | A repair deleted the only copy of an emptied slot, which a backup had as a leftover | fixed |
 | [ops-5021](ops-5021-rotate-gave-a-replaced-machine-a-key.md) | `rotate` gave a replaced machine a valid key | fixed |
-| [ops-5022](ops-5022-a-backup-from-another-clusters-move.md) | After a move was made again in a new cluster, a repair hides a restored target's loss | partly open |
+| [ops-5022](ops-5022-a-backup-from-another-clusters-move.md) | After a move was made again in a new cluster, a repair hides a restored target's loss | fixed |
 | [ops-5023](ops-5023-a-keyed-call-in-a-pause-is-unknown.md) | The guide said that every call which a pause outlasts is busy | fixed |
 | [record-5002](record-5002-a-commit-took-a-new-disks-word.md) | After one `rejoin`, `Commit` called a service that was only down invalid | fixed |
 | [sql-5902](sql-5902-an-uncounted-cascade-had-no-look.md) | An abort cascaded to an orphan in a table with a trigger for each statement | fixed |
@@ -898,9 +898,25 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-5102](shard-5102-a-new-shard-counted-as-a-restore.md) | After a service had grown twice, a shard's first restore ended `Await` for its earlier transactions | fixed |
 | [shard-5103](shard-5103-a-move-to-fewer-shards.md) | A move that was made again to fewer shards got the same generation, and a repair hid a loss | fixed |
 | [sql-5103](sql-5103-a-replica-starts-behind-maintenance.md) | A replica that starts while maintenance waits for its held part never finishes that part | open |
-| [sql-5104](sql-5104-a-plain-pools-relay-counts-only-leases.md) | A relay of a pool from `sql.Open` takes another service's events, although the fence shows two services | open |
+| [sql-5104](sql-5104-a-plain-pools-relay-counts-only-leases.md) | A relay of a pool from `sql.Open` takes another service's events, although the fence shows two services | fixed |
 | [check-5001](check-5001-the-labs-stores-had-one-identity.md) | An acceptor's restart swamped services whose stores have one identity | fixed |
 | [lang-5101](lang-5101-prismas-arguments-were-read-late.md) | Prisma's arguments were read a turn late | fixed |
 | [record-5201](record-5201-a-step-took-a-lone-new-disks-word.md) | `Run` called a service invalid while only a new disk served | partly open |
-| [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | open |
-| [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | open |
+| [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | fixed |
+| [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | fixed |
+| [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | fixed |
+| [adopt-7](adopt-7-mysql-crashes-if-it-detaches-votes.md) | With the guide's grants, joined overload crashed MySQL 8.4 | fixed |
+| [core-6001](core-6001-a-zone-lost-its-last-writes.md) | One power cut in a zone turned told commits into aborts | fixed |
+| [grow-3](grow-3-one-database-fails-every-service.md) | With one of three acceptors away, one database's outage failed most bookings of every service | fixed |
+| [grow-4](grow-4-memory-grows-while-a-database-is-down.md) | While its database was down, a service's memory grew with every booking that it was sent | fixed |
+| [guard-6001](guard-6001-the-agent-called-an-open-socket.md) | The agent called a service's socket that anybody could write to | fixed |
+| [lang-6001](lang-6001-unwrapped-code-wrote-for-a-joined-call.md) | In TypeScript and Python, unwrapped code wrote for a joined call | fixed |
+| [lang-6002](lang-6002-a-librarys-ticket-covered-no-body.md) | A library's ticket did not cover its body | fixed |
+| [lang-6003](lang-6003-an-update-was-taken-for-a-counter.md) | Hibernate's ordinary updates were taken for a counter of ids | fixed |
+| [report-1](report-1-the-pool-read-the-old-primary.md) | After a MySQL or MariaDB switchover, the pool denied confirmed writes | fixed |
+| [report-2](report-2-the-binary-log-has-aborted-parts.md) | Readers of MariaDB's and MySQL's binary log see aborted parts | a limit |
+| [review-1](review-1-a-broker-dropped-an-acknowledged-event.md) | A broker dropped an event that it had acknowledged | fixed |
+| [review-2](review-2-a-standby-on-an-old-timeline.md) | A standby on an old timeline passed for a copy | fixed |
+| [shard-6001](shard-6001-a-move-left-an-undeclared-table-behind.md) | A move left the rows of an undeclared table behind | fixed |
+| [shard-6002](shard-6002-a-plain-call-read-the-wrong-shard.md) | A SQL shard answered a plain call for another shard's rows with nothing | fixed |
+| [wrap-1](wrap-1-an-embedded-store-skipped-its-wrappers-checks.md) | A type that embedded a store had its `Prepare` skipped | fixed |
