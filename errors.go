@@ -25,7 +25,8 @@ var (
 type AbortedError = api.AbortedError
 
 // A RefusedError reports that nothing happened and nothing will: no service was asked to vote. It has a Cause, and the
-// Service that caused it, if one did. After RetryAfter, the work may be tried again as a new transaction.
+// Service that caused it, if one did, perhaps with a Reason. After RetryAfter, the work may be tried again as a new
+// transaction.
 type RefusedError = api.RefusedError
 
 // An UnknownError reports that the wait ended without an answer. The transaction may have committed, or may still.

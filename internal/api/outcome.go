@@ -84,11 +84,13 @@ func (e *AbortedError) Unwrap() error { return e.Err }
 type RefusedError struct {
 	Cause      Cause
 	Service    string // the service that caused it, if one did
+	Reason     string // why that service takes no work, if it is running
 	RetryAfter time.Duration
 }
 
 func (e *RefusedError) Error() string {
-	return fmt.Sprintf("transaction refused, nothing happened: %s; try again in %v", explain(e.Cause, e.Service, ""), e.RetryAfter)
+	why := explain(e.Cause, e.Service, e.Reason)
+	return fmt.Sprintf("transaction refused, nothing happened: %s; try again in %v", why, e.RetryAfter)
 }
 
 // Is makes the error match [ErrRefused].

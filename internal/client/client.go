@@ -132,7 +132,11 @@ func (c *Client) submit(ctx context.Context, t *Transaction) error {
 	case r.Why.Cause == protocol.Invalid:
 		err = fmt.Errorf("%w: service %q: %s", api.ErrInvalid, r.Why.Service, printable.String(r.Why.Reason))
 	default:
-		err = &api.RefusedError{Cause: publicCause(r.Why.Cause), Service: r.Why.Service, RetryAfter: r.RetryAfter}
+		refused := &api.RefusedError{Cause: publicCause(r.Why.Cause), Service: r.Why.Service, RetryAfter: r.RetryAfter}
+		if r.Why.Cause == protocol.Unreachable {
+			refused.Reason = r.Why.Reason
+		}
+		err = refused
 	}
 	if !t.refuse(err) {
 		return c.submit(ctx, t)

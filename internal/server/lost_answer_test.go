@@ -31,6 +31,7 @@ func TestWhenAPreparesAnswerIsLostTheStoreHasTheLastWord(t *testing.T) {
 	g := found(t)
 	g.start(0)
 	g.start(1)
+	g.start(2) // until the store has its name
 	db := must(embedded.Open(g.Join("store"), func(_ context.Context, tx *embedded.Tx, req keelwright.Request) error {
 		if err := tx.Add(string(req.Payload), 1); err != nil || string(req.Payload) == "agreed" {
 			return err
@@ -39,6 +40,8 @@ func TestWhenAPreparesAnswerIsLostTheStoreHasTheLastWord(t *testing.T) {
 	}))
 	defer db.Close()
 	defer g.serve(doubtfulStore{db})()
+	g.awaitServing(0, 1, 2)
+	g.members[2].stop()
 	g.awaitServing(0, 1)
 	client := must(keelwright.Dial(g.within(patience), g.Client()))
 	defer client.Close()

@@ -37,12 +37,12 @@ func TestANewServiceSaysWhichAcceptorItWaitsForAndWaitsOnlyOnce(t *testing.T) {
 		_, err := client.Commit(g.within(settleLimit), keelwright.Op{Service: "yard"})
 		return err
 	}
-	g.await("an abort that says why", func() bool {
+	g.await("a refusal that says why", func() bool {
 		err := commit()
 		if err == nil {
 			t.Fatal("a bare majority has let it begin work")
 		}
-		return errors.Is(err, keelwright.ErrAborted) && strings.Contains(err.Error(), reason)
+		return errors.Is(err, keelwright.ErrRefused) && strings.Contains(err.Error(), reason)
 	})
 
 	g.start(2)
