@@ -57,6 +57,7 @@ type flavor struct {
 	showChannels               string                        // a statement, which gives a standby's row for each primary
 	standbyLacks               string                        // for each setting that only this flavor's standby needs, the assignment if it lacks it, or NULL
 
+	endsAnySession   string // the name of that privilege
 	surveyedSettings string // a list of those that only this flavor's survey relies on
 	detaches         string // the session gives up its transaction at the vote; see errDetaches
 	// These are of a row of information_schema.processlist; see noteRunning and endStalled.

@@ -67,6 +67,7 @@ var mariaDB = &flavor{
 	showChannels: `SHOW ALL SLAVES STATUS`,
 	standbyLacks: `IF(@@slave_skip_errors NOT IN ('', 'OFF'), 'slave_skip_errors = OFF', NULL)`,
 
+	endsAnySession:   "CONNECTION ADMIN",
 	surveyedSettings: "@@global.enforce_storage_engine",
 	detaches:         "FALSE",
 	queryID:          "query_id",

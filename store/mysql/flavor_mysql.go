@@ -66,6 +66,7 @@ var mySQL = &flavor{
 	standbyLacks: `IF(@@replica_skip_errors NOT IN ('', 'OFF'), 'replica_skip_errors = OFF', NULL),
 		IF(@@replica_parallel_workers > 1 AND NOT @@replica_preserve_commit_order, 'replica_preserve_commit_order = ON', NULL)`,
 
+	endsAnySession:   "CONNECTION_ADMIN",
 	surveyedSettings: "@@disabled_storage_engines, @@global.xa_detach_on_prepare",
 	detaches:         "@@xa_detach_on_prepare",
 	// A session's next migration is counted, so its id will do for a survey; see processStage.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ func requiredGrants(db *sqltest.Database) []string {
 // asUser makes a user who may work in a database, and has some further grants. It returns that user's data source name.
 func asUser(db *sqltest.Database, user string, grants ...string) string {
 	db.Do(`CREATE USER ` + user + `@localhost`)
+	grants = append(slices.Clip(grants), endsAnySession()) // the tests' stored code is root's
 	for _, grant := range append(grants, "SELECT, INSERT, UPDATE, DELETE, CREATE, EXECUTE ON "+db.Name()+".*") {
 		db.Do(`GRANT ` + grant + ` TO ` + user + `@localhost`)
 	}

@@ -37,7 +37,7 @@ func serverProcess(t *testing.T, outside *sqltest.Database) int {
 
 // This is a stated limit. The server runs for a fiftieth of four seconds, so most of what it is offered must be refused.
 func TestWhatAStarvedServerRefusesIsNotAppliedAndServiceResumes(t *testing.T) {
-	outside, cluster := dialect.Private(t), keelwrighttest.New(t)
+	outside, cluster := dialect.AsService().Private(t), keelwrighttest.New(t)
 	cluster.Serve(outside.Store(), "yard")
 	server, client := serverProcess(t, outside), cluster.Client()
 	var calls sync.WaitGroup

@@ -128,6 +128,7 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	if s.surveyed.Load() == nil {
 		r.checkMayKeepFormat()
 	}
+	r.checkDefiners()
 	r.checkEngines()
 	if r.holds(neverSyncs) {
 		r.refuse("the server does not sync its files, so a power cut could lose a vote"+restart, "innodb_flush_method = O_DIRECT")

@@ -91,7 +91,7 @@ func newShardedWorld(t *testing.T, shards int) *world {
 	server, err := localdb.New(localdb.Postgres, "max_connections=400", "max_prepared_transactions=400")
 	w.check(err)
 	t.Cleanup(func() { w.check(server.CloseOrKeep(t.Failed())) })
-	w.db, err = server.Open("")
+	w.db, err = server.AsService().Open("")
 	w.check(err)
 	t.Cleanup(func() { w.check(w.db.Close()) })
 
@@ -107,10 +107,11 @@ func newShardedWorld(t *testing.T, shards int) *world {
 	for _, name := range w.services() {
 		addresses, err := localcluster.FreeAddresses(1)
 		w.check(err)
-		_, err = w.db.Exec(fmt.Sprintf(`CREATE SCHEMA %s; CREATE TABLE %[1]s.counts (k text PRIMARY KEY, n integer NOT NULL)`, schemaOf(name)))
+		w.check(server.CreateForService(schemaOf(name)))
+		_, err = w.db.Exec(fmt.Sprintf(`CREATE TABLE %s.counts (k text PRIMARY KEY, n integer NOT NULL)`, schemaOf(name)))
 		w.check(err)
 		w.addresses[name] = addresses[0]
-		w.addService(name, server.DSN(schemaOf(name)))
+		w.addService(name, server.AsService().DSN(schemaOf(name))+"&user="+localdb.ServiceUser) // for Java
 	}
 	w.revive()
 	return w

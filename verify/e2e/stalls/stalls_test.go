@@ -53,10 +53,16 @@ var postgreSQL = dialect{
 }
 
 var innoDB = dialect{
-	stalls:  map[string]string{"a slow statement": `SELECT SLEEP(60) FROM gate`, "a procedure": `CALL dawdle()`, "a wait for a lock": `UPDATE gate SET n = 1`},
-	setUp:   []string{`CREATE PROCEDURE dawdle() LOOP DO SLEEP(0.3), 'gate'; END LOOP`},
+	stalls: map[string]string{"a slow statement": `SELECT SLEEP(60) FROM gate`, "a procedure": `CALL dawdle()`, "a wait for a lock": `UPDATE gate SET n = 1`},
+	setUp: []string{
+		`CREATE PROCEDURE dawdle() LOOP DO SLEEP(0.3), 'gate'; END LOOP`,
+		`GRANT EXECUTE ON PROCEDURE dawdle TO ` + localdb.ServiceUser + `@localhost`,
+	},
 	running: `SELECT COUNT(*) FROM information_schema.processlist WHERE db = DATABASE() AND info LIKE '%gate%' AND id <> CONNECTION_ID()`,
 }
+
+// endsAnySession is the privilege that the guide asks for where a procedure runs as another user, as dawdle does.
+var endsAnySession = map[localdb.Kind]string{localdb.MariaDB: "CONNECTION ADMIN", localdb.MySQL: "CONNECTION_ADMIN"}
 
 // The cases of one store run side by side. Each has a service, a database and two replicas of its own.
 func TestRowsAreFreeWithin5sOfAReplicaThatFailsInAStatement(t *testing.T) {
@@ -115,10 +121,13 @@ type scene struct {
 }
 
 func newScene(t *testing.T, cluster *keelwrighttest.Cluster, server *localdb.Server, d dialect, name string, r replica) *scene {
-	check(t, server.Create(name))
+	check(t, server.CreateForService(name))
 	s := &scene{service: name, db: connect(t, server, name), running: d.running}
 	run(t, s.db, `CREATE TABLE berths (id int PRIMARY KEY, n int)`, `CREATE TABLE gate (id int PRIMARY KEY, n int)`, `INSERT INTO berths VALUES (1, 0)`, `INSERT INTO gate VALUES (1, 0)`)
 	run(t, s.db, d.setUp...)
+	if grant, needed := endsAnySession[server.Kind]; needed {
+		run(t, s.db, `GRANT `+grant+` ON *.* TO `+localdb.ServiceUser+`@localhost`)
+	}
 	keeper, err := s.db.BeginTx(t.Context(), nil)
 	check(t, err)
 	_, err = keeper.Exec(`UPDATE gate SET n = 2`)
@@ -126,10 +135,14 @@ func newScene(t *testing.T, cluster *keelwrighttest.Cluster, server *localdb.Ser
 
 	s.proxy, err = localdb.NewProxy(server.Address)
 	check(t, err)
+	direct, proxied := server.AsService(), s.proxy.AsService()
+	if r.Store == "agent" { // see serveThroughAgent
+		direct, proxied = server.Address, s.proxy.Address
+	}
 	r.Profile, r.Statement = cluster.ServiceProfile(name), strings.ReplaceAll(r.Statement, "DB", name)
 	s.survivor = r
-	s.survivor.DSN, s.survivor.Socket = server.DSN(name), filepath.Join(s.proxy.Dir, "survivor")
-	r.DSN, r.Socket = s.proxy.DSN(name), filepath.Join(s.proxy.Dir, "victim")
+	s.survivor.DSN, s.survivor.Socket = direct.DSN(name), filepath.Join(s.proxy.Dir, "survivor")
+	r.DSN, r.Socket = proxied.DSN(name), filepath.Join(s.proxy.Dir, "victim")
 	described, err := json.Marshal(r)
 	check(t, err)
 	command := exec.Command(os.Args[0])
