@@ -18,6 +18,15 @@ Connections for outcomes are let in, so a running service still finishes what is
 The lab, the audit, the examples, the conformance suite and the stores' tests under load now connect as a user with only the guides' privileges, in all three databases. `keelwright dev` has no SQL database.
 The comparison in `verify/versus` still connects as the administrator, for every system alike.
 
+**The soak.** We ran the same load on two cores that other programs also used, as the guide's user, on conda-forge's 8.4.2. The soak had the refusal, and none of the later changes to the store.
+
+| `xa_detach_on_prepare` | build | result | commits | rollbacks | kills |
+| --- | --- | --- | --: | --: | --: |
+| on | `3970b333` | signal 11 after 111 s, with no stack | 3,357 | not counted | 368 |
+| off | with the refusal | no crash in 3,603 s | 104,665 | 569,175 | 13,301 |
+
+A transaction is still detached when its connection ends. In the soak 10,164 connections were made, and that crashed nothing.
+
 **Tests.** `TestAServerThatDetachesVotesIsRefused` and `TestAServerThatDetachesVotesAfterARestartOnlyFinishesWhatIsHeld`.
 
 **Cost.** Nothing for a part. One more query in each survey.
