@@ -66,7 +66,7 @@ killed at any time.`,
 	flags.StringVar(&cfg.URL, "url", "", "the `ADDRESS` of a service that keeps its own records: unix:PATH")
 	flags.DurationVar(&cfg.KeyRetention, "key-retention", 0, "how long idempotency keys and results are kept (default a day)")
 	flags.Func("shard-hosts", "where joined calls find a service's shards, as `SERVICE=HOST:PORT,...`; the last stands for any more, and {shard} for a number", cfg.ShardHosts.Set)
-	flags.BoolVar(&cfg.SharedKeys, "shared-keys", false, "give the result under an idempotency key to any client, and not only to the one that committed it")
+	flags.BoolVar(&cfg.SharedKeys, "shared-keys", false, "give a result, by its idempotency key or its id, to any client, and not only to the one that committed it")
 	// See agent.Config.Metrics for what this gains, why it is off, and when to turn it on.
 	flags.StringVar(&cfg.Metrics, "metrics", "", "the `HOST:PORT` at which Prometheus reads how many parts are stuck or lost")
 	logs.register(cmd)

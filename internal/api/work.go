@@ -48,6 +48,7 @@ type WorkStore interface {
 	// ExpireClaims may drop the claims that were committed longer ago than both the retention and their
 	// work's [WorkInfo.KeyRetention]. It must drop none sooner, whatever the wall clock does. Each service of the store calls it
 	// about once a minute. The records that Forget has left for Confirm may go after the retention.
+	// The claims of one work should go together, or else in the order of their keys.
 	ExpireClaims(ctx context.Context, retention time.Duration) error
 }
 

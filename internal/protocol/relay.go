@@ -55,6 +55,15 @@ func (m *Submit) HoldsLocksAt(service string) bool {
 	return false
 }
 
+// ResultFor returns the vote's result, unless that is another client's. Whoever has a copy of a transaction can
+// submit it too, and its coordinator then hears the same vote.
+func (v *Vote) ResultFor(client string) string {
+	if v.Client != "" && v.Client != client {
+		return ""
+	}
+	return v.Result
+}
+
 // Results holds the Result of each service's Vote, in the order of the transaction's operations.
 type Results struct{ Values []string }
 

@@ -190,6 +190,9 @@ func (s *Service) Admit(
 	if _, served := shard.Among(s.host.Services, t.Service); !served {
 		return nil, nil, fmt.Errorf("%w: it is for the service %s, and this is not that", api.ErrBadTicket, t.Service)
 	}
+	if s.ledger == nil && s.host.HasWorkStore() {
+		return nil, nil, fmt.Errorf("%w: service %q: %w", api.ErrInvalid, t.Service, ticket.ErrNoLedger)
+	}
 	if s.tickets.Used(t) {
 		return nil, nil, api.ErrReplayed
 	}
@@ -214,15 +217,17 @@ func (s *Service) useUp(ctx context.Context, t ticket.Call, body *ticket.Body) e
 	if err := t.CheckBody(body); err != nil {
 		return fmt.Errorf("%w: %w", api.ErrBadTicket, err)
 	}
-	if s.ledger != nil {
-		switch isNew, err := s.ledger.UseTicket(ctx, t.Key()); {
-		case err != nil && ctx.Err() != nil:
-			return api.ErrWorkEnded
-		case err != nil:
-			return fmt.Errorf("recording the call's ticket: %w", err)
-		case !isNew:
-			return api.ErrReplayed
-		}
+	switch isNew, err := s.ledger.UseTicket(ctx, t.Key()); {
+	case err != nil && ctx.Err() != nil:
+		return api.ErrWorkEnded
+	case err != nil:
+		return fmt.Errorf("recording the call's ticket: %w", err)
+	case !isNew:
+		return api.ErrReplayed
+	}
+	// The handler may show a reply at once, and a crash that lost the record would let it be shown again.
+	if err := s.host.sync(); err != nil {
+		return fmt.Errorf("flushing the call's ticket: %w", err)
 	}
 	s.tickets.NoteUsed(t, s.host.Keyring.Now())
 	return nil

@@ -77,7 +77,7 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 		if err != nil {
 			return "", err
 		}
-		if result, err = h.complete(ctx, work, req, in); err != nil {
+		if result, err = h.complete(ctx, work, req, client, in); err != nil {
 			return "", err
 		}
 		if err := h.keepShardList(ctx, work, req.Part, shards); err != nil {
@@ -102,7 +102,7 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 var errOtherCalls = fmt.Errorf("the service has run a call that the client has no receipt for, as when a request is retried, so the work counts as %w", api.ErrConflict)
 
 // complete adds to some work what had to wait for the transaction's id.
-func (h *Host) complete(ctx context.Context, work api.Work, req api.Request, in steps.Instruction) (result string, err error) {
+func (h *Host) complete(ctx context.Context, work api.Work, req api.Request, client string, in steps.Instruction) (result string, err error) {
 	if in.Whole {
 		if err := h.p.sharding.Fence(ctx, work, in.Slot); err != nil {
 			return "", err
@@ -111,7 +111,7 @@ func (h *Host) complete(ctx context.Context, work api.Work, req api.Request, in 
 		if err := work.Call(ctx, api.WithResultSlot(req, slot)); err != nil || in.NoResult {
 			return "", err
 		}
-		if err := h.claimAnew(ctx, work, resultKey(req.Part), slot.Value); err != nil {
+		if err := h.keepResult(ctx, work, req.Part, client, slot.Value); err != nil {
 			return "", err
 		}
 		result = api.HasResult + string(slot.Value)
@@ -186,10 +186,6 @@ var errAnothersKey = errors.New("a client of another name has committed under th
 	"use another key for other work; to retry that client's, use a credential of its name, or start the service with WithSharedKeys")
 
 func recordKey(service, key string) api.ClaimKey { return api.NewClaimKey('o', service, key) }
-
-func resultKey(part api.Part) api.ClaimKey {
-	return api.NewClaimKey('r', part.Service, string(part.Tx[:]))
-}
 
 // keyClaims returns the names of a key's two claims. In a shard they begin alike, and so move together.
 func (h *Host) keyClaims(service, key string) (first, record api.ClaimKey) {

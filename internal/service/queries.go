@@ -109,13 +109,20 @@ func (h *Host) dropHeld(parts map[protocol.Part][]*steps.Query) {
 	}
 	if err == nil && len(parts) > 0 {
 		// A commit that a power loss undid would be applied again, but a read could come in between.
-		if err = h.p.guard(func() error { return h.p.cfg.Store.Sync(h.p.ctx) }); err != nil {
-			h.p.syncFailed(err)
-		}
+		err = h.sync()
 	}
 	if err != nil {
 		clear(parts)
 	}
+}
+
+// sync makes what the store has done durable, or stops the service.
+func (h *Host) sync() error {
+	err := h.p.guard(func() error { return h.p.cfg.Store.Sync(h.p.ctx) })
+	if err != nil {
+		h.p.syncFailed(err)
+	}
+	return err
 }
 
 // answerApplied answers a query about a part that the store does not hold. It has either applied that or lost it.
@@ -129,9 +136,7 @@ func (h *Host) answerApplied(q *steps.Query) {
 	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, publicPart(q.Part)) })
 	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
 	if forgotten := errors.Is(err, api.ErrForgotten); (err == nil && q.Kind == steps.Fetch || forgotten) && h.store != nil {
-		reply, err = h.read(q.Client, q.Part.Service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
-			return work.Claim(ctx, resultKey(publicPart(q.Part)), nil)
-		})
+		reply, err = h.readResult(q)
 		if forgotten && err == nil && !reply.Found { // a result is committed with its part, and outlasts the receipt
 			err = api.ErrForgotten
 		}
@@ -143,6 +148,9 @@ func (h *Host) answerApplied(q *steps.Query) {
 	switch {
 	case err == host.ErrMovedAndLost:
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Abandoned, Service: q.Part.Service, Reason: err.Error()}))
+		return
+	case err == errAnothersResult:
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: q.Part.Service, Reason: err.Error()}))
 		return
 	case errors.Is(err, api.ErrLost):
 		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,

@@ -13,7 +13,7 @@ type Service struct {
 	participant *Participant
 	host        *Host
 	tickets     ticket.Checker
-	ledger      ticket.Ledger // nil if only this process remembers them
+	ledger      ticket.Ledger // nil if the store has none, and so takes no tickets
 }
 
 // Services returns the names in the service's credential.

@@ -3,6 +3,7 @@ package ticket
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"hash/maphash"
 	"maps"
 	"time"
@@ -44,8 +45,13 @@ func (c *Checker) NoteUsed(call Call, now time.Time) {
 // A Ledger is a store that remembers used tickets for all of its service's replicas, and across their restarts.
 type Ledger interface {
 	// UseTicket records a key for at least [Memory], outside any work, and reports whether it is new.
+	// The record must be durable once the store's next Sync has returned.
 	UseTicket(ctx context.Context, key [32]byte) (isNew bool, err error)
 }
+
+// ErrNoLedger refuses a call at a store that is no [Ledger], where a used ticket could run its handler again.
+var ErrNoLedger = errors.New("the store cannot record used tickets, so it takes no joined calls: " +
+	"give it the method UseTicket, or have its wrapper pass that on, as docs/reference/store-contract.md says")
 
 // Memory is the longest time between two uses of a ticket that could both pass the check.
 const Memory = 2*MaxSkew + time.Second

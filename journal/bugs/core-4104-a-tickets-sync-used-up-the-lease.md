@@ -1,13 +1,13 @@
 # core-4104. On a slow disk, the embedded store's tickets used up the lease
 
-**Fixed.** The attempt to break the fix of [limit-15](limit-15-a-used-ticket-at-another-replica.md), which caused it, found it.
+**The price of limit-15's fix.** The attempt to break the fix of [limit-15](limit-15-a-used-ticket-at-another-replica.md), which caused it, found it.
 
 **How it showed.** With syncs of 400 ms and four joined calls in each transaction, none of 60 committed.
 
 **Cause.** Each call waited for its ticket's sync before its handler ran.
 
-**Fix.** The sync goes on beside the handler. The try's vote still follows it.
+**The fix that was undone.** The sync went on beside the handler, and only the try's vote followed it. But a crash could then forget a ticket whose reply had been shown, so each call waits again. Such a try aborts, and nothing is wrong.
 
-**Test.** `TestATicketWaitsForNoSync`.
+**What could avoid both.** A store could save, a second ahead, the latest time of issue of any ticket that it has taken, and after a crash refuse all that are no later. That takes one flush a second, but also a new method of the store, and in PostgreSQL a sure sign of a crash. It was not built.
 
-**Cost.** A crash can forget the tickets of tries that had not voted, as in PostgreSQL.
+**Test.** None. `TestATicketWaitsForNoSync` went with that fix, and the figure above was not measured again.

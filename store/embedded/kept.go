@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -64,7 +65,7 @@ func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte)
 		}
 		return tx.withRow(keptService, string(key[:]), exclusive, func(c *claim) error {
 			if earlier = c.row.value; earlier == nil {
-				c.keep(value)
+				c.keep(value, api.RetentionOf(key, tx.keyRetention))
 			}
 			return nil
 		})
@@ -76,9 +77,9 @@ func (w *work) Claim(ctx context.Context, key keelwright.ClaimKey, value []byte)
 }
 
 // keep writes a claim of some work.
-func (c *claim) keep(value []byte) {
-	if c.written, c.value = true, append([]byte{}, value...); c.tx.keyRetention > 0 {
-		c.setDelta(ownRetention + c.tx.keyRetention.Milliseconds())
+func (c *claim) keep(value []byte, retention time.Duration) {
+	if c.written, c.value = true, append([]byte{}, value...); retention > 0 {
+		c.setDelta(ownRetention + retention.Milliseconds())
 	}
 }
 

@@ -3,14 +3,13 @@ package embedded
 import (
 	"encoding/binary"
 	"errors"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -118,7 +117,7 @@ func TestATicketIsUsedOnceThroughACrashAndThenExpires(t *testing.T) {
 		}
 	}
 	want("at first", 1, true)
-	check(t, db.Sync(t.Context())) // as its vote does
+	check(t, db.Sync(t.Context())) // as its service does
 	db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)
 	want("after a crash", 1, false)
 	want("for another ticket", 2, true)
@@ -128,21 +127,33 @@ func TestATicketIsUsedOnceThroughACrashAndThenExpires(t *testing.T) {
 	want("once no replica would admit it", 1, true)
 }
 
-func TestATicketWaitsForNoSync(t *testing.T) {
-	var disk sync.Mutex
-	db := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
-			disk.Lock()
-			defer disk.Unlock()
+func TestTheOwnerOfAResultIsKeptForLongerThanTheResult(t *testing.T) {
+	db, ctx := open(t, vfs.NewMem(), nil), t.Context()
+	result := keelwright.ClaimKey{1}
+	// claim returns whether the result and its owner have been committed, and commits them if it is to.
+	claim := func(part *keelwright.Request) (taken [2]bool) {
+		work, err := db.Begin(ctx, "yard", keelwright.WorkInfo{KeyRetention: time.Minute})
+		check(t, err)
+		for i, key := range []keelwright.ClaimKey{result, api.OwnerKey(result)} {
+			_, taken[i], err = work.Claim(ctx, key, []byte("a value"))
+			check(t, err)
 		}
-		return nil
-	})), nil)
-	disk.Lock()
-	stall := time.AfterFunc(10*time.Second, disk.Unlock)
-	_, err := db.UseTicket(t.Context(), [32]byte{1})
-	if !stall.Stop() {
-		t.Fatal("it has waited for a stalled disk")
+		if part == nil {
+			work.Discard()
+		} else {
+			check(t, errors.Join(work.Prepare(ctx, *part), db.Commit(ctx, part.Part)))
+		}
+		return taken
 	}
-	disk.Unlock()
-	check(t, err)
+	claim(&keelwright.Request{Part: keelwright.Part{Tx: keelwright.ID{0x80, 1}, Service: "yard"}})
+	for _, want := range [][2]bool{{false, true}, {false, false}} {
+		for range 8 {
+			check(t, db.flush())
+			db.age.since = time.Now().Add(-time.Minute)
+			check(t, db.ExpireClaims(ctx, time.Second))
+		}
+		if got := claim(nil); got != want {
+			t.Fatalf("of the result and its owner, %v are kept, want %v", got, want)
+		}
+	}
 }

@@ -370,7 +370,7 @@ func (t slotTx) Claims(_ context.Context, after, last []byte) ([]shard.Row, erro
 func (t slotTx) PutClaims(ctx context.Context, claims []shard.Row) error {
 	return t.each(ctx, len(claims), func(tx *Tx, i int) error {
 		return tx.withRow(keptService, string(claims[i].Key), exclusive, func(c *claim) error {
-			c.keep(claims[i].Value)
+			c.keep(claims[i].Value, c.tx.keyRetention)
 			return nil
 		})
 	})

@@ -9,8 +9,8 @@ import (
 
 var _ ticket.Ledger = (*DB)(nil)
 
-// UseTicket is for [keelwright.Service.Admit]. The record is a claim, and expires like one. It waits neither for an
-// Update nor for its own sync, which on a slow disk would use up the lease.
+// UseTicket is for [keelwright.Service.Admit]. The record is a claim, and expires like one. It does not wait for an
+// Update, and is durable after the next Sync.
 func (db *DB) UseTicket(ctx context.Context, key [32]byte) (isNew bool, err error) {
 	begun, err := db.Begin(ctx, identityService, keelwright.WorkInfo{KeyRetention: ticket.Memory})
 	if err != nil {
@@ -27,6 +27,5 @@ func (db *DB) UseTicket(ctx context.Context, key [32]byte) (isNew bool, err erro
 	if err := db.commitAlone(tx); err != nil {
 		return false, err
 	}
-	go db.Sync(context.Background()) // an error stops the store
 	return true, nil
 }

@@ -15,6 +15,8 @@ import (
 
 func TestWorkAmongReplicas(t *testing.T) { dialect.Apart(t).Work(t) }
 
+func TestAnOwnerOutlastsItsResult(t *testing.T) { dialect.AnOwnerOutlastsItsResult(t) }
+
 func TestJoinedStatements(t *testing.T) { dialect.Apart(t).Joined(t, mysql.OpenDB) }
 
 func TestJoinedSQLMeansWhatItDoesAlone(t *testing.T) {

@@ -128,6 +128,8 @@ func TestAPartIsFinishedWithinFiveSecondsOfAFailoverFromASilentServer(t *testing
 	dialect.APartIsFinishedSoonAfterAFailoverFromASilentServer(t)
 }
 
+func TestAUsedTicketOutlastsACrash(t *testing.T) { dialect.AUsedTicketOutlastsACrash(t) }
+
 func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 	dialect.NoVoteRestsOnAServerThatHasStoppedFlushing(t)
 	t.Run("queued", queueing(t).NoVoteRestsOnAServerThatHasStoppedFlushing)

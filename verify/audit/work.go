@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/ticket"
 )
 
 // whole returns the watched store with the optional interfaces that the real one has. The driver for
@@ -32,6 +33,14 @@ type watchedWorks struct {
 
 func (w watchedWorks) ExpireClaims(ctx context.Context, retention time.Duration) error {
 	return w.works.ExpireClaims(ctx, retention)
+}
+
+func (w watchedWorks) UseTicket(ctx context.Context, key [32]byte) (bool, error) {
+	works := w.works
+	if sql, ok := works.(sqlStore); ok {
+		works = sql.WorkStore
+	}
+	return works.(ticket.Ledger).UseTicket(ctx, key)
 }
 
 func (w watchedWorks) Begin(ctx context.Context, service string, info keelwright.WorkInfo) (keelwright.Work, error) {

@@ -25,6 +25,12 @@ var stepsBugs = []bug{
 	{"result-of-another-service", "A coordinator puts a result in the wrong place.", []edit{
 		{protocol, "results.Values[i] = m.Result", "results.Values[0] = m.Result"},
 	}},
+	{"result-voted-for-anybody", "A vote does not say whose its result is.", []edit{
+		{protocol, "Result: s.result, Client: s.owner}", "Result: s.result}"},
+	}},
+	{"result-fetched-by-anybody", "A service gives a result to any client that has its id.", []edit{
+		{service, "owned && string(owner) != q.Client", "owned && owner == nil"},
+	}},
 	{"writes-not-awaited", "A service says that it has applied a part that it still holds.", []edit{
 		{service, "delete(parts, part)", "_ = part"},
 		{service, "return h.p.cfg.Store.Confirm(ctx, publicPart(q.Part))", "return ctx.Err()"},
@@ -33,7 +39,7 @@ var stepsBugs = []bug{
 		{client, "err != nil && p.keyed && ", "false && "},
 	}},
 	{"result-of-a-second-run", "A repeated prepare sends the result of a run that was discarded.", []edit{
-		{service, "return \"\", h.unlessRepeated(ctx, req.Part, err)", "return hasResult + \"another\", h.unlessRepeated(ctx, req.Part, err)"},
+		{service, "return \"\", h.unlessRepeated(ctx, req.Part, err)", "return api.HasResult + \"another\", h.unlessRepeated(ctx, req.Part, err)"},
 	}},
 	{"claim-takes-no-lock", "The embedded store lets two works claim one key.", []edit{
 		{store, "tx.withRow(keptService, string(key[:]), exclusive,", "tx.withRow(keptService, string(key[:]), shared,"},

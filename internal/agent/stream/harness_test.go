@@ -78,6 +78,8 @@ func (*idleStore) Held(context.Context) ([]keelwright.Part, error)   { return ni
 func (*idleStore) Sync(context.Context) error                        { return nil }
 func (*idleStore) ExpireClaims(context.Context, time.Duration) error { return nil }
 
+func (*idleStore) UseTicket(context.Context, [32]byte) (bool, error) { return true, nil }
+
 func (s *idleStore) Forget(_ context.Context, floors []keelwright.Epoch) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

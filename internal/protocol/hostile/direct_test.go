@@ -112,6 +112,21 @@ func TestDirectVotesToARestartedMemberAreNotAnswered(t *testing.T) {
 	f.want("in a series from before the restart")
 }
 
+func TestADirectVotesResultGoesOnlyToItsOwnClient(t *testing.T) {
+	f := newFarApart(t)
+	m := f.mint(f.web.epoch, nil, "yard", "vessel")
+	m.Replicas = make([]protocol.Replica, len(m.Ops))
+	m.ID = m.Roster().ID(m.ID.Epoch)
+	f.web.say(m)
+	f.run(10 * ms)
+	f.vote(f.yard, protocol.Vote{ID: m.ID, Service: "yard", Prepared: true, Result: "bay 7", Client: f.web.Holder})
+	f.vote(f.vessel, protocol.Vote{ID: m.ID, Service: "vessel", Prepared: true, Result: "berth 2", Client: "another"})
+	f.want("after both votes", protocol.Committed)
+	if r := (*f.accepted)[0].Results; r == nil || !slices.Equal(r.Values, []string{"bay 7", ""}) {
+		t.Errorf("the results are %+v", r)
+	}
+}
+
 func TestDirectVotesCarryResultsUnlessTheyAreLong(t *testing.T) {
 	f := newFarApart(t)
 	f.service(0, "silent too", "rogue")

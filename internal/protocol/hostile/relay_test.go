@@ -3,6 +3,7 @@ package hostile
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -114,6 +115,33 @@ func TestAPrepareGoesToItsReplicaAndTheResultToItsClient(t *testing.T) {
 	replicas[1].leave()
 	if got := resultFrom(2); got != "\x01web" && got != "\x03web" {
 		t.Fatalf("with its replica gone, the result is %q", got)
+	}
+}
+
+// A stranger has a copy of the desk's transaction, and submits it elsewhere while the service is preparing it.
+func TestAVotesResultGoesOnlyToItsOwnClient(t *testing.T) {
+	for name, want := range map[string]string{"desk": "bay 7", "stranger": ""} {
+		g := newGroup(t, production)
+		yard := g.slowService(0, 1, 2)
+		desk, second := g.client(0, "desk"), g.client(1, name)
+		first, copied := heard[protocol.Decision](desk), heard[protocol.Decision](second)
+		m := g.mint(desk.epoch, nil, "yard")
+		m.Replicas = []protocol.Replica{0}
+		m.ID = m.Roster().ID(desk.epoch)
+		for _, client := range []*visitor{desk, second} {
+			client.say(m)
+			g.run(10 * ms)
+		}
+		part := protocol.Part{ID: m.ID, Service: "yard"}
+		yard.prepares = nil // which it would decline
+		yard.SetResult(part, "bay 7")
+		yard.Prepared(g.now, part, nil)
+		yard.run(time.Second)
+		for told, want := range map[*[]protocol.Decision]string{first: "bay 7", copied: want} {
+			if len(*told) == 0 || (*told)[0].Results == nil || (*told)[0].Results.Values[0] != want {
+				t.Errorf("beside a %s, a client was told %+v, and should have the result %q", name, *told, want)
+			}
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/ticket"
 )
 
@@ -34,6 +35,42 @@ func beginWork(t *testing.T, store keelwright.WorkStore, name byte, client strin
 	work, err := store.Begin(t.Context(), "yard", keelwright.WorkInfo{Name: [16]byte{name}, Client: client})
 	Check(t, err)
 	return work
+}
+
+// AUsedTicketOutlastsACrash is for PostgreSQL, which is told to leave a commit in memory for as long as it may.
+func (d *Dialect) AUsedTicketOutlastsACrash(t *testing.T) {
+	db := d.Private(t)
+	db.Restart("wal_writer_delay=10s", "synchronous_commit=off")
+	for _, wantNew := range []bool{true, false} {
+		store, err := d.Open(t.Context(), db.DSN)
+		Check(t, err)
+		for key := range byte(5) {
+			if isNew, err := store.(ticket.Ledger).UseTicket(t.Context(), [32]byte{key}); isNew != wantNew || err != nil {
+				t.Fatalf("UseTicket = %t, %v, want %t", isNew, err, wantNew)
+			}
+		}
+		db.Restart()
+		Check(t, store.Close())
+	}
+}
+
+// AnOwnerOutlastsItsResult tests [api.RetentionOf].
+func (d *Dialect) AnOwnerOutlastsItsResult(t *testing.T) {
+	db, ctx := d.Database(t), t.Context()
+	one := db.Store().(keelwright.WorkStore)
+	work, err := one.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{1}, KeyRetention: time.Millisecond})
+	Check(t, err)
+	req, result := Request(1, ""), keelwright.ClaimKey{1}
+	_, _, ownerErr := work.Claim(ctx, api.OwnerKey(result), []byte("desk"))
+	_, _, resultErr := work.Claim(ctx, result, []byte("bay 7"))
+	Check(t, errors.Join(ownerErr, resultErr, work.Prepare(ctx, req), one.Commit(ctx, req.Part)))
+	Eventually(t, "the result expires", func() bool {
+		Check(t, one.ExpireClaims(ctx, time.Millisecond))
+		return db.Number(`SELECT COUNT(*) FROM keelwright_claim WHERE value = 'bay 7'`) == 0
+	})
+	if db.Number(`SELECT COUNT(*) FROM keelwright_claim WHERE value = 'desk'`) != 1 {
+		t.Error("its owner has gone with it, and so could have gone first")
+	}
 }
 
 func aTicketIsUsedOnce(ctx context.Context, t *testing.T, _ *Database, one, other keelwright.WorkStore) {

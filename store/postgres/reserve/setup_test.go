@@ -144,6 +144,10 @@ func TestABatchThatArrivesLateIsFenced(t *testing.T) {
 	db.WantTotal(1)
 }
 
+func TestAnOwnerOutlastsItsResult(t *testing.T) { dialect.AnOwnerOutlastsItsResult(t) }
+
+func TestAUsedTicketOutlastsACrash(t *testing.T) { dialect.AUsedTicketOutlastsACrash(t) }
+
 func TestNoVoteRestsOnAServerThatHasStoppedFlushing(t *testing.T) {
 	dialect.NoVoteRestsOnAServerThatHasStoppedFlushing(t)
 }

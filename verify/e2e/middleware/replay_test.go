@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/propagation"
 	"github.com/keelwright/keelwright/internal/ticket"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
@@ -69,8 +68,7 @@ func TestAUsedTicketRunsNoHandlerAgain(t *testing.T) {
 	}
 }
 
-func TestAUsedTicketRunsNoHandlerAgainWhateverTheStore(t *testing.T) {
-	knownbug.Fails(t, "limit-15")
+func TestAStoreThatKeepsNoTicketsRunsNoJoinedCall(t *testing.T) {
 	w := newWorld(t, httpProtocol)
 	var runs atomic.Int64
 	var addresses [2]string
@@ -87,8 +85,14 @@ func TestAUsedTicketRunsNoHandlerAgainWhateverTheStore(t *testing.T) {
 		}, func(string) {})
 	}
 	w.cluster.Await("yard")
-	check(w.run(func(ctx context.Context) error { return w.dial(t, "yard", addresses[1])(ctx, "is it ready?") }))
-	w.wantNoReplay(addresses[0], addresses[1], &runs)
+	var logged http.Header
+	w.wantError(w.run(func(ctx context.Context) error {
+		return headerLog(func(h http.Header) { logged = h }).order(ctx, "http://"+addresses[0]+"/orders", "mine")
+	}), keelwright.ErrAborted, "UseTicket")
+	w.wantError(replay(logged, "http://"+addresses[1]+"/orders", "mine"), nil, "UseTicket")
+	if runs.Load() > 0 {
+		t.Errorf("the handler ran %d times", runs.Load())
+	}
 }
 
 // wantNoReplay commits a call at one address, and sends its headers to another.
