@@ -13,6 +13,8 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 	"github.com/keelwright/keelwright/internal/ops/pause"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/store/embedded"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -122,6 +124,7 @@ func TestASlotDoesNotMoveUnderAReplicaThatIsPausedInAPrepare(t *testing.T) {
 	t.Cleanup(func() { check(store.Close()) })
 	b.start(0, frozen{store})
 	b.cluster.Await(service)
+	b.noteNamedAsAShard() // or the split would wait for the acceptor that is away
 	b.cluster.StopAcceptor(2)
 	c, m := b.dial("desk"), b.mover()
 	var committed []string
@@ -145,6 +148,14 @@ func TestASlotDoesNotMoveUnderAReplicaThatIsPausedInAPrepare(t *testing.T) {
 	b.eventually("no part is held", func() bool { return len(must(b.stores[0].Held(b.Context()))) == 0 })
 	check(b.mover().Repair(b.ctx(), 2)) // which deletes the source's rows
 	b.audit(committed...)
+}
+
+// noteNamedAsAShard gives the first store the note that every acceptor has saved its name as a shard.
+func (b *bank) noteNamedAsAShard() {
+	cluster := must(config.Load(b.cluster.ServiceProfile(service))).Cluster
+	store := protocol.StoreID(must(b.stores[0].Identity(b.ctx(), 1)) ^ protocol.ShardedMask)
+	note := identity.Named.Mark(cluster, service, store, 1)
+	check(b.stores[0].Forget(b.ctx(), []keelwright.Epoch{{Series: uint64(note.Series), Number: note.Number}}))
 }
 
 // A frozen store is that of a process which is paused, and so interrupts no prepare.
