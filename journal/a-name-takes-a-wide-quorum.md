@@ -47,6 +47,9 @@ None but the last was committed.
 [Another](../verify/model/marks/notes.go) shows that the order of the note and the post matters. The simulator demands a wide quorum's records behind every store that begins work.
 It excuses a lack of commits only if every healed store lacks its note and says so, no wide quorum is healed, and new transactions are being aborted.
 
+A sweep of 2,000 fresh seeds, 1,000 with odd groups, 900 with even ones and 100 that change size, had 1,200 with claims. One failed, and that check found it.
+In seed 3082000286 a newcomer's mark was superseded before it had served, and the next process took that for the work of an earlier release. So only a mark that still serves counts as that.
+
 ## What the model corrected, and what it leaves
 
 - **An answer must not outlive its session.** We first kept answers for ever. A member could then answer, lose its disk, catch up from members that had yet to hear of the store, and still be counted. So only connected members count.

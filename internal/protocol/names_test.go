@@ -129,16 +129,17 @@ func TestOnlyANameThatIsNewToItsStoreWaitsForAnAbsentMember(t *testing.T) {
 		waits        bool
 		questionsFor int // so many names
 	}{
-		"a restart":                  {questionsFor: 1},
-		"an upgrade from no notes":   {before: dropNotes},
-		"a word that is repeated":    {word: 1, before: serveOnce(3, 1)},
-		"one of its two names":       {before: serveOnce(3, 0, "vessel", "yard"), names: []string{"yard"}},
-		"a restore":                  {word: 1, waits: true},
-		"a restore with no notes":    {word: 1, before: dropNotes, waits: true},
-		"a restore, restarted":       {word: 1, before: serveOnce(2, 1), waits: true},
-		"a new neighbour":            {names: []string{"yard"}, waits: true},
-		"a new neighbour, restarted": {before: serveOnce(2, 0, "yard"), names: []string{"yard"}, waits: true},
-		"a further name":             {names: []string{"vessel", "yard"}, waits: true},
+		"a restart":                   {questionsFor: 1},
+		"an upgrade from no notes":    {before: dropNotes},
+		"a word that is repeated":     {word: 1, before: serveOnce(3, 1)},
+		"one of its two names":        {before: serveOnce(3, 0, "vessel", "yard"), names: []string{"yard"}},
+		"a restore":                   {word: 1, waits: true},
+		"a restore with no notes":     {word: 1, before: dropNotes, waits: true},
+		"a restore, restarted":        {word: 1, before: serveOnce(2, 1), waits: true},
+		"a restore, after a newcomer": {word: 1, before: setANewcomerAside, waits: true},
+		"a new neighbour":             {names: []string{"yard"}, waits: true},
+		"a new neighbour, restarted":  {before: serveOnce(2, 0, "yard"), names: []string{"yard"}, waits: true},
+		"a further name":              {names: []string{"vessel", "yard"}, waits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, data := afterADeath(1)
@@ -162,6 +163,15 @@ func TestOnlyANameThatIsNewToItsStoreWaitsForAnAbsentMember(t *testing.T) {
 func dropNotes(_ *contest, data volume) {
 	for _, series := range nameNotes {
 		delete(data, series)
+	}
+}
+
+// setANewcomerAside is from the simulator's seed 3082000286. A process with the word has been superseded before it served.
+func setANewcomerAside(c *contest, data volume) {
+	mark := stranger(1, protocol.Superseded, 1)
+	mark.Service, data[mark.Writer] = "vessel", 1
+	for i, a := range c.acceptors {
+		c.hand(c.acceptors[(i+1)%3], a, protocol.Marks{All: []protocol.StoreMark{mark}})
 	}
 }
 

@@ -40,7 +40,9 @@ func FirstNaming(notes []Naming, served bool) Naming {
 // for one old disk, and not also for a new one, which may have saved another store's name with members that are away.
 func VouchesForNames(size int, newDisk bool) bool { return !newDisk || !quorum.Even(size) }
 
-// HasServedIn reports whether the store must have the mark of another process that has served in a generation.
+// HasServedIn reports whether another process has posted that it serves in a generation. A mark that has been
+// superseded does not show that, since its writer may only have asked. Whoever superseded it does.
 func (v View) HasServedIn(generation uint64) bool {
-	return slices.ContainsFunc(v.Others, func(w *Peer) bool { return v.Requires(w) && w.Generation >= generation })
+	serves := func(w *Peer) bool { return w.State == protocol.Serving && w.Generation >= generation }
+	return slices.ContainsFunc(v.Others, serves)
 }
