@@ -12,6 +12,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Closing wrong answers by their class
 
+- [owners-of-results](owners-of-results.md): Who may have a result.
 - [sealing-in-the-libraries](sealing-in-the-libraries.md): Sealing a call's body in the libraries.
 - [prisma-batches](prisma-batches.md): A shared Prisma client's batches.
 - [older-contexts](older-contexts.md): A function may use no context that is older than itself.

@@ -109,6 +109,9 @@ func askAll[T any](ctx context.Context, c *Client, path string, body []byte) []A
 
 // withoutRevoked drops the view of an acceptor that answered before another had told of its revocation.
 func withoutRevoked[T any](c *Client, answers []Answer[T]) []Answer[T] {
+	c.mu.Lock()
+	c.forgetRevoked() // an acceptor that is starting tells of a revocation before it can tell of the groups
+	c.mu.Unlock()
 	for i, a := range answers {
 		if a.View == nil {
 			continue

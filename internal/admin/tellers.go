@@ -30,15 +30,19 @@ func (c *Client) learn(from config.Acceptor, cert *x509.Certificate, groups Grou
 		i, c.tellers = len(c.tellers), append(c.tellers, &teller{acceptor: from, cert: cert})
 	}
 	c.tellers[i].layout, _ = c.tellers[i].layout.Merge(groups.Layout())
+	c.layout, _ = c.layout.Merge(groups.Layout())
+	c.forgetRevoked()
+}
 
+// forgetRevoked needs c.mu.
+func (c *Client) forgetRevoked() {
 	before := len(c.tellers)
 	if c.tellers = slices.DeleteFunc(c.tellers, c.isRevoked); len(c.tellers) == before {
-		c.layout, _ = c.layout.Merge(groups.Layout())
-	} else {
-		c.layout = protocol.Layout{}
-		for _, t := range c.tellers {
-			c.layout, _ = c.layout.Merge(t.layout)
-		}
+		return
+	}
+	c.layout = protocol.Layout{}
+	for _, t := range c.tellers {
+		c.layout, _ = c.layout.Merge(t.layout)
 	}
 }
 

@@ -920,3 +920,6 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-6001](shard-6001-a-move-left-an-undeclared-table-behind.md) | A move left the rows of an undeclared table behind | fixed |
 | [shard-6002](shard-6002-a-plain-call-read-the-wrong-shard.md) | A SQL shard answered a plain call for another shard's rows with nothing | fixed |
 | [wrap-1](wrap-1-an-embedded-store-skipped-its-wrappers-checks.md) | A type that embedded a store had its `Prepare` skipped | fixed |
+| [adopt-8](adopt-8-another-users-code-could-not-be-ended.md) | With the guide's grants, a part that hung in another user's procedure kept its locks | fixed |
+| [guard-6002](guard-6002-any-client-could-fetch-a-result.md) | Any client could fetch another's result | fixed |
+| [guard-6003](guard-6003-a-command-kept-a-revoked-layout-for-a-round.md) | A command kept a revoked acceptor's layout for one more round | fixed |
