@@ -17,6 +17,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -101,6 +102,7 @@ type operator struct {
 	first, latest map[protocol.AcceptorID]protocol.PauseReport // of step 1, and of the last round
 	firstLayout   protocol.Layout
 	firstCounts   commitCounts
+	needsWide     bool // some stores have no counts, so a round waits for a wide quorum of stamps
 }
 
 func connect(ctx context.Context, p *config.Profile, services []string) (*operator, error) {
@@ -165,6 +167,9 @@ func (o *operator) askAcceptors(ctx context.Context) error {
 	}, func() bool {
 		_, tooFew := o.lacksMajority(answered)
 		_, doubt := o.lacksMajority(o.vouches)
+		if o.needsWide {
+			_, doubt = o.lacksQuorum(quorum.WideSize, o.vouches)
+		}
 		if !tooFew && time.Since(began) >= wait {
 			o.absent = append(o.absent, o.awaited()...)
 		}

@@ -72,7 +72,8 @@ func (o *operator) countCommits(ctx context.Context) (_ commitCounts, allAnswere
 	return counts, allAnswered
 }
 
-// checkCounts is step 4. With again, the verdict may change if a replica answers after all, or is no longer listed.
+// checkCounts is step 4. With again, the verdict may change: a replica may answer after all or be no longer listed, or
+// more acceptors may vouch once they are waited for.
 func (o *operator) checkCounts(ctx context.Context) (again bool, err error) {
 	counts, allAnswered := o.countCommits(ctx)
 	if o.firstCounts != nil {
@@ -80,7 +81,12 @@ func (o *operator) checkCounts(ctx context.Context) (again bool, err error) {
 	} else if err = o.compareCounts(counts, counts); err == nil {
 		o.firstCounts = counts
 	}
-	return !allAnswered && errors.Is(err, errUncounted), err
+	if !errors.Is(err, errUncounted) {
+		return false, err
+	}
+	again = !allAnswered || !o.needsWide
+	o.needsWide = true
+	return again, err
 }
 
 var errUncounted = errors.New("too few acceptors answered throughout to make up for that: try again")
