@@ -20,8 +20,8 @@ func (n *Node) versionOf(p transport.Peer) protocol.Version {
 	return protocol.Version5
 }
 
-// isRetiredClient reports whether a client or an operator's command is from before 9d016a19, since when all have yielded
-// in their handshakes. Acceptors and services give themselves away in their messages; see [wire.ErrRetired].
+// isRetiredClient reports whether a client or an operator's command is from before 9d016a19. Later ones yield in their
+// handshakes. Acceptors and services give themselves away in their messages; see [wire.ErrRetired].
 func (n *Node) isRetiredClient(o *outbox) bool {
 	isClient := o.credential.Role == pki.RoleClient || o.credential.Role == pki.RoleAdmin
 	return isClient && o.version == protocol.Version5 && !n.Endpoint.Yielded(o.peer)

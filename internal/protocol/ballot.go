@@ -120,7 +120,7 @@ const (
 	LastCause = NoKey
 )
 
-// General returns the cause under which this one is counted, and shown to programs and operators. It is at most Invalid.
+// General returns the cause under which this one is counted and shown. It is at most Invalid.
 func (c Cause) General() Cause {
 	switch c {
 	case Paused:

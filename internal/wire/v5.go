@@ -32,7 +32,8 @@ const (
 const (
 	retracted5 = "aborted, and still held"
 	paused5    = "an operator has paused the service"
-	noKey5     = "the service has shards, and the caller gave no key to choose one by, so nothing was applied: give it By"
+	noKey5     = "the service has shards, and the caller gave no key to choose one by, " +
+		"so nothing was applied: give it By"
 )
 
 // to5 returns the message that stands for m in version 5.

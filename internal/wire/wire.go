@@ -19,7 +19,7 @@
 //
 // A session's handshake agrees on the latest [protocol.Version] that both ends know, and
 // [protocol.Identity.Speaks] tells a machine which. A record is written in the oldest version that has room for it, so
-// an earlier release can read a disk until something is saved that it would misunderstand. v5.go has the earlier format.
+// an earlier release can read a disk until something is saved that it would misunderstand. v5.go has version 5.
 //
 // To add a field, put it in [codec.added]. To add a message, give it a tag. Never carry a fact in another's field.
 // Once a version is released, anything that a peer must not pass over, or that is saved, takes a new one.

@@ -107,7 +107,8 @@ func (f *fleet) showsRefusals(ctx context.Context, holders []string) error {
 func (b *book) undoByHand() {
 	var setting string
 	b.await("the remedy", func(context.Context) error {
-		setting = regexp.MustCompile(`SET LOCAL keelwright.part = '[^']+'`).FindString(b.log("reserve-0") + b.log("reserve-1"))
+		logs := b.log("reserve-0") + b.log("reserve-1")
+		setting = regexp.MustCompile(`SET LOCAL keelwright.part = '[^']+'`).FindString(logs)
 		if setting == "" {
 			return errors.New("it is not in the logs")
 		}

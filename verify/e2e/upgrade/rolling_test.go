@@ -58,6 +58,8 @@ func TestARunningClusterOfTheReleaseUpgradesAndLosesNothing(t *testing.T) {
 			}
 			if sequence[0] == acceptors[0] {
 				b.moveToSix(current)
+			} else {
+				b.rollBack(old)
 			}
 			stop()
 			b.checkKeysAndOutcomes()
@@ -78,6 +80,17 @@ func startOld(t *testing.T, old build) *book {
 	b.await("the old cluster", b.whole)
 	b.leaveHeld()
 	return b
+}
+
+// rollBack does as the guide says, to one acceptor and to every service and client.
+func (b *book) rollBack(old build) {
+	b.exec("mariadb", `UPDATE keelwright_format SET version = 4`)
+	for _, name := range append([]string{acceptors[0]}, users...) {
+		must(b.T, b.processes[name].Stop())
+		b.start(name, old, slices.Contains(clients, name))
+		b.await("the cluster after the return of "+name, b.whole)
+	}
+	b.awaitProgress("the roll back")
 }
 
 // pauseWith fails the test unless a build's command can pause every service, and the load goes on afterwards.
@@ -102,7 +115,8 @@ func (b *book) leaveHeld() {
 			return nil
 		}
 		tries++
-		b.place(order.Order{Ref: fmt.Sprint("held-declined-", tries), KeptAt: "embedded", DeclinedBy: "embedded", Stalls: true})
+		ref := fmt.Sprint("held-declined-", tries)
+		b.place(order.Order{Ref: ref, KeptAt: "embedded", DeclinedBy: "embedded", Stalls: true})
 		return errors.New("none is")
 	})
 	for service := range b.databases {
