@@ -232,10 +232,27 @@ type hangingService struct {
 	entered *atomic.Bool
 	hangs   <-chan struct{}
 	records sync.Map // from a transaction's id to its *sync.Mutex
+
+	mu     sync.Mutex
+	floors map[string]uint32 // by series
+}
+
+// raise raises some floors, and reports whether an epoch is below its own.
+func (s *hangingService) raise(floors []epoch, asked epoch) (forgotten bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, floor := range floors {
+		s.floors[floor.Series] = max(s.floors[floor.Series], floor.Number)
+	}
+	return asked.Number < s.floors[asked.Series]
 }
 
 func (s *hangingService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var part struct{ Tx string }
+	var part struct {
+		Tx string
+		epoch
+		Floors []epoch
+	}
 	_ = json.NewDecoder(r.Body).Decode(&part)
 	if r.URL.Path == "/prepare" {
 		s.entered.Store(true)
@@ -248,14 +265,18 @@ func (s *hangingService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if part.Tx != "" {
 		defer record.(*sync.Mutex).Unlock()
 	}
-	fmt.Fprint(w, `{"vote": "declined", "state": "vetoed", "held": [], "identity": "0000000000000001"}`)
+	state := "vetoed"
+	if s.raise(part.Floors, part.epoch) {
+		state = "forgotten"
+	}
+	fmt.Fprintf(w, `{"vote": "declined", "state": %q, "held": [], "identity": "0000000000000001"}`, state)
 }
 
 // P4, with one acceptor away and another restarted. The service "vessel" has prepared, and keeps its locks until the outcome.
 func TestAPrepareThatHangsDoesNotFreezeAnotherService(t *testing.T) {
 	cluster, vessel := keelwrighttest.New(t), agreeable(t)
 	hangs, entered := make(chan struct{}), new(atomic.Bool)
-	yard := httptest.NewServer(&hangingService{entered: entered, hangs: hangs})
+	yard := httptest.NewServer(&hangingService{entered: entered, hangs: hangs, floors: map[string]uint32{}})
 	t.Cleanup(yard.Close)
 	defer close(hangs)
 	cluster.Serve(vessel, "vessel")

@@ -10,15 +10,7 @@ import (
 
 // A stranger guesses the key of the desk's order. The controls are a second credential of the desk's, and a service that shares its keys.
 func TestOnlyItsOwnClientReadsTheResultUnderAKey(t *testing.T) {
-	for name, c := range map[string]struct {
-		second string
-		opts   []keelwright.Option
-		reads  bool
-	}{
-		"a stranger":           {"stranger", nil, false},
-		"control, a replica":   {"desk", nil, true},
-		"control, shared keys": {"stranger", []keelwright.Option{keelwright.WithSharedKeys()}, true},
-	} {
+	for name, c := range readers {
 		t.Run(name, func(t *testing.T) {
 			ctx, _ := dial(t)
 			p := serve(t, 1, counter, c.opts...)

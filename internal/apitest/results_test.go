@@ -30,17 +30,20 @@ func wantAnothers(t *testing.T, got keelwright.Result, err error) {
 	}
 }
 
+// readers are the clients that come second, after the desk.
+var readers = map[string]struct {
+	second string
+	opts   []keelwright.Option
+	reads  bool
+}{
+	"a stranger":           {"stranger", nil, false},
+	"control, a replica":   {"desk", nil, true},
+	"control, shared keys": {"stranger", []keelwright.Option{keelwright.WithSharedKeys()}, true},
+}
+
 // A stranger has found the id of the desk's order in a log.
 func TestOnlyItsOwnClientFetchesAResultByItsID(t *testing.T) {
-	for name, c := range map[string]struct {
-		second string
-		opts   []keelwright.Option
-		reads  bool
-	}{
-		"a stranger":           {"stranger", nil, false},
-		"control, a replica":   {"desk", nil, true},
-		"control, shared keys": {"stranger", []keelwright.Option{keelwright.WithSharedKeys()}, true},
-	} {
+	for name, c := range readers {
 		t.Run(name, func(t *testing.T) {
 			ctx, _ := dial(t)
 			p := serve(t, 1, counter, c.opts...)

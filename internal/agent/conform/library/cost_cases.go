@@ -18,12 +18,13 @@ type cost struct {
 }
 
 // journal/lending-a-connection.md says what each round trip is for.
+// The flushes are the ticket's, the vote's and the commit's.
 var costCases = []testCase{
 	{"cost: a part of two statements in one database transaction is cheap", func(t *trial) {
-		t.wantCost(cost{statements: 28, roundTrips: 7, flushes: 2}, committed(t.add("x"), t.add("y")))
+		t.wantCost(cost{statements: 28, roundTrips: 7, flushes: 3}, committed(t.add("x"), t.add("y")))
 	}},
 	{"cost: a part of two separate statements is cheap", func(t *trial) {
-		t.wantCost(cost{statements: 33, roundTrips: 9, catalogReads: 9, flushes: 2}, t.add("x"), t.add("y"))
+		t.wantCost(cost{statements: 33, roundTrips: 9, catalogReads: 9, flushes: 3}, t.add("x"), t.add("y"))
 	}},
 }
 
