@@ -331,7 +331,9 @@ func TestNoWriteIsLostToCodeThatCatchesAGuardsRefusal(t *testing.T) {
 	for _, caught := range []string{"OTHERS", "OTHERS OR assert_failure"} {
 		t.Run(caught, func(t *testing.T) {
 			h := &harbor{Database: dialect.Database(t), t: t}
-			h.Do(quayTable, feeTable, `INSERT INTO quays VALUES (0, 10); CREATE TABLE tickets (id int PRIMARY KEY);
+			h.Do(quayTable, `CREATE TABLE fees (quay int REFERENCES quays); INSERT INTO quays VALUES (0, 10); CREATE TABLE tickets (id int PRIMARY KEY);
+				CREATE FUNCTION refund() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM fees WHERE quay = OLD.id; RETURN OLD; END';
+				CREATE TRIGGER refund BEFORE DELETE ON quays FOR EACH ROW EXECUTE FUNCTION refund(); -- no abort may cascade
 				CREATE FUNCTION attempt(write text, otherwise text = 'SELECT') RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE write; EXCEPTION WHEN `+caught+` THEN EXECUTE otherwise; END';
 				CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 					PERFORM attempt('INSERT INTO fees VALUES (' || NEW.id || ')'), attempt('UPDATE quays SET n = n - 1 WHERE id = 0'); RETURN NULL; END $$;
