@@ -56,6 +56,7 @@ Rule 4 has a gap that we have only reasoned about. If two restarts have already 
 | `zone-loses-writes`, seeds 1 to 20 | No violation, frozen lock or failed booking. The longest lock took 1.9 s, on five busy cores with modelled disks. |
 | The same with CF paused for 9 s, in 4 seeds, and in 4 more with BE killed | The same, and 1.8 s. |
 | `verify/model/restarts` | One outcome in 14 configurations, of up to 3.3 million states. Two outcomes under five weakened rules and at three limits. |
+| The simulator at `4b53d4fc` | None of 10,950 fresh seeds failed. Of those, 700 had this fault, 4,280 others had even groups, and 2,090 changed a group's size. |
 | The audit's `zone-restarts-6` and `upgrade-6` | No violation but the known waits, in one run each. The second has three acceptors of each build during the fault. |
 
 The model has no closings, and lets a restart happen only before the services stand in. The stories and the simulator cover closings.

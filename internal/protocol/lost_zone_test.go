@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A lostZone is a power cut that takes the last writes of A and D. Some members had missed those, and the rest remember.
+// A lostZone is a power cut that takes the last writes of A and D. Some had missed those, and the rest remember.
 type lostZone struct {
 	*rig
 	missed, knowing []string
@@ -151,7 +151,7 @@ func TestALostZoneKeepsAnAbortThatOnlyItsClientKnows(t *testing.T) {
 	})
 }
 
-// Only C has accepted the epoch's list, which leaves t1 out, and in a far higher ballot than any that the others recall.
+// Only C has accepted the epoch's list, which leaves t1 out, in a far higher ballot than the others recall.
 func TestTheServicesOutbidWhatALostZoneHadPromised(t *testing.T) {
 	withLostZone(t, func(z lostZone, cutPower func()) {
 		z.leave()

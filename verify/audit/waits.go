@@ -23,7 +23,7 @@ const (
 	// excusedTypos counts the calls that would have broken a rule if their first service had existed.
 	excusedTypos    = "lookups that waited for a service that does not exist"
 	unansweredTypos = "lookups for a service that does not exist, after a majority restarted"
-	// excusedSilence counts the waits that would have been needless if no majority had restarted, nor two of a bare one.
+	// excusedSilence counts the waits that only the restart of a majority, or of two of a bare one, explains.
 	excusedSilence = "waits for a service after a majority restarted"
 	excusedLookups = "lookups that waited for a bad disk"
 )

@@ -34,7 +34,8 @@ func TestASeatGoesToNoDiskThatIsLongGone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := &bench{lists: map[protocol.Epoch]protocol.List{}}
-			b.Acceptor = New(Config{Size: 4, Retention: time.Hour, Epochs: DefaultEpochs, Rand: rand.New(rand.NewPCG(1, 1))}, b, b)
+			random := rand.New(rand.NewPCG(1, 1))
+			b.Acceptor = New(Config{Size: 4, Retention: time.Hour, Epochs: DefaultEpochs, Rand: random}, b, b)
 			b.Start(0, false)
 			for i, seen := range []protocol.Incarnation{present, gone} {
 				m := protocol.Member(i + 1)
@@ -43,7 +44,8 @@ func TestASeatGoesToNoDiskThatIsLongGone(t *testing.T) {
 					Incarnation: protocol.Incarnation(m), Old: x.old && seen == gone,
 					Seen: []protocol.Position{3: {Incarnation: seen}},
 				})
-				s := protocol.Series{ID: protocol.SeriesID(m)<<48 | 1, Incarnations: []protocol.Incarnation{9, 1, 2, seen}, Reach: 1}
+				named := []protocol.Incarnation{9, 1, 2, seen}
+				s := protocol.Series{ID: protocol.SeriesID(m)<<48 | 1, Incarnations: named, Reach: 1}
 				b.hear(0, m, s)
 				if x.closed && seen == gone {
 					b.hear(0, m, protocol.Closed{Epoch: protocol.Epoch{Series: s.ID}})

@@ -67,8 +67,9 @@ func TestAnEvenGroupWithTwoRestartsNeedsAnotherMemberOrEveryParticipant(t *testi
 			for p := quorum.None; p <= quorum.All; p++ {
 				a := answers(strings.ReplaceAll(members, "r", "i"), p)
 				a.Restarted = strings.Count(members, "r")
-				if want := p >= needed; a.InHigherBallot() != want || a.InBallotZero() != want || a.Wide() != (needed == quorum.None) {
-					t.Errorf("%s with %v: higher %v, zero %v, wide %v", members, p, a.InHigherBallot(), a.InBallotZero(), a.Wide())
+				got := [...]bool{a.InHigherBallot(), a.InBallotZero(), a.Wide()}
+				if got != [...]bool{p >= needed, p >= needed, needed == quorum.None} {
+					t.Errorf("%s with %v: InHigherBallot, InBallotZero and Wide are %v", members, p, got)
 				}
 			}
 		}
