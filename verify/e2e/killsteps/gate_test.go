@@ -109,3 +109,10 @@ func (g *gate) obey(r request) []letter {
 	})
 	return <-done
 }
+
+// asRecord returns an envelope's one message as a log has it, which may be in an older version.
+func asRecord(envelope []byte) []byte {
+	var e wire.Encoder
+	check(new(wire.Decoder).Decode(envelope, e.AddRecord))
+	return e.Finish(nil)
+}

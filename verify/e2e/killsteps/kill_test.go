@@ -143,14 +143,14 @@ func TestKillAtEachStep(t *testing.T) {
 
 // walk takes the transaction through the steps, and fails unless each is just as described.
 func (s *stage) walk(steps []step) {
-	var proposal []byte // a log record is an envelope of one message
+	var proposal []byte
 	for _, st := range steps {
 		for _, h := range st.admit {
 			s.ask(h.To, request{Admit: h})
 		}
 		for _, h := range st.sent {
 			if envelope := s.arrival(h); h.Kind == "Phase2a" {
-				proposal = envelope
+				proposal = asRecord(envelope)
 			}
 		}
 		s.await(time.Now().Add(patience), "the stores and logs to show: "+st.name, func() bool {
