@@ -57,7 +57,7 @@ func TestAShardThatIsRefusedOnAnEmptyVolumeTakesNoUpdateAndGivesNoRow(t *testing
 		if _, err := empty.Count(service, key); !errors.Is(err, keelwright.ErrWrongStore) {
 			t.Errorf("at shard %d, a count gave %v", n, err)
 		}
-		if err := empty.Update(b.ctx(), service, func(tx *embedded.Tx) error { return tx.Add(key, 1) }); !errors.Is(err, shard.ErrNotServed) {
+		if err := empty.Update(b.ctx(), service, func(tx *embedded.Tx) error { return tx.Add(key, 1) }); !errors.Is(err, keelwright.ErrWrongStore) {
 			t.Errorf("at shard %d, an update gave %v", n, err)
 		}
 	}
