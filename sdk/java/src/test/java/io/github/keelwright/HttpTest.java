@@ -95,6 +95,7 @@ class HttpTest {
     book.accept("acme"); // a control
     assertThrows(AbortedException.class, () -> book.accept(""));
     assertThrows(AbortedException.class, () -> book.accept(null));
+    assertEquals(List.of("charged", "charged"), Cluster.takeNotes("billing"), "only the control's two calls may stay");
   }
 
   /** Checks that a joined call commits, and gets the same response as one that does not join. */
