@@ -60,6 +60,15 @@ func (c *checker) allowForContradiction(tx *transaction, from, to time.Duration,
 	return n
 }
 
+// awaitsName reports whether a service may take no work at some time in a stretch, because its store has a new
+// generation. That lasts from the operator's word until it has had five good seconds with a wide quorum.
+func (c *checker) awaitsName(service string, from, to time.Duration) bool {
+	return slices.ContainsFunc(c.admissions[service], func(e event) bool {
+		wide := need{asker: service, minted: e.At, wholeGroup: true}
+		return e.Kind == admitted && e.At <= to && from < c.due(e.At, wide)
+	})
+}
+
 // outlivedOutcome reports whether a part came back with a copy of its store, after the retention. The acceptors
 // may no longer know its outcome, and the store must then keep it for an operator.
 func (c *checker) outlivedOutcome(tx *transaction, service string) bool {

@@ -56,6 +56,8 @@ func parse(t *testing.T, text string) []event {
 				e.Ops["z"] = "k decline w"
 			case "noquorum":
 				e.Cause = keelwright.CauseNoQuorum.String()
+			case "unreachable":
+				e.Cause, e.Service = keelwright.CauseUnreachable.String(), value
 			case "declinedby":
 				e.Cause, e.Service, e.Text = keelwright.CauseDeclined.String(), value, declineReason("w")
 			default:
@@ -80,6 +82,42 @@ func expectViolations(t *testing.T, events []event, s settings, want string) {
 	}
 	if !slices.Equal(got, strings.Fields(want)) {
 		t.Errorf("got %v, want %q", v.violations, want)
+	}
+}
+
+func TestARestoredStoreMayRefuseWorkOnlyUntilAWideQuorumHasItsName(t *testing.T) {
+	const (
+		three    = "0 a0 joined; 0 a1 joined; 0 a2 joined;"
+		away     = three + "1 a0 down;"
+		restored = "12 s store-lost since=5; 12.1 s booted; 12.2 s turned-away; 12.3 s admitted; 12.3 s booted;"
+		back     = away + restored + "20 a0 up;"
+	)
+	refusal := func(at, rest string) string { return at + " c told refused tx= " + rest + ";" }
+	tries := func(at string) (record string) {
+		for i := range 50 {
+			record += strings.ReplaceAll(at+" c begun tx=ID;"+at+" c told aborted tx=ID;", "ID", "t"+strconv.Itoa(i))
+		}
+		return record
+	}
+	for _, c := range []struct{ name, record, want string }{
+		{"an acceptor is away", away + restored + refusal("30", "unreachable=s"), ""},
+		{"or cut off from the store", three + "1 s cut to=a0;" + restored + refusal("30", "unreachable=s"), ""},
+		{"or only from the client", three + "1 c cut to=a0;" + restored + refusal("30", "unreachable=s"), fairRefusal},
+		{"the store was never restored", away + refusal("30", "unreachable=s"), fairRefusal},
+		{"another service is blamed", away + restored + refusal("30", "unreachable=z"), fairRefusal},
+		{"the acceptors are", away + restored + refusal("30", "unreachable=s noquorum"), fairRefusal},
+		{"just before the operator's word", away + restored + refusal("12.29", "unreachable=s"), fairRefusal},
+		{"just after it", away + restored + refusal("12.31", "unreachable=s"), ""},
+		{"the acceptor is back for under five seconds", back + refusal("24.9", "unreachable=s"), ""},
+		{"or for longer", back + refusal("25.1", "unreachable=s"), fairRefusal},
+		{"it leaves again too soon", back + "24.9 a0 down;" + refusal("40", "unreachable=s"), ""},
+		{"or once it has the name", back + "25.1 a0 down;" + refusal("40", "unreachable=s"), fairRefusal},
+		{"a majority of four is wide", away + "0 a3 joined;" + restored + refusal("17.4", "unreachable=s"), fairRefusal},
+		{"nothing that needs it commits", back + tries("16"), ""},
+		{"or nothing after the wait", back + tries("25.1"), commitsAgain},
+		{"or nothing while another store waits", strings.ReplaceAll(back, " s ", " z ") + tries("16"), commitsAgain},
+	} {
+		t.Run(c.name, func(t *testing.T) { expectViolations(t, parse(t, c.record), settings{}, c.want) })
 	}
 }
 

@@ -124,7 +124,7 @@ type need struct {
 	noFirst   bool          // the caller gave only an id, and the service that it names does not exist
 
 	everyMember bool // even in a group of four or six
-	wholeGroup  bool // a store has contradicted the acceptors
+	wholeGroup  bool // a store has contradicted the acceptors, or needs its name saved
 	unsaved     bool // nobody has been told the outcome, so after a majority's restart every service must be heard
 	standIns    bool // they must be heard too by an even group's bare majority, if two of it have restarted
 }

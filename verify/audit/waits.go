@@ -254,7 +254,10 @@ func (c *checker) refusedUnfairly(tx *transaction, e event) bool {
 		return false // no acceptor is left that knew of the id's epoch
 	}
 	from, n := e.Since-goodSpell, need{asker: e.Node, services: tx.services(), minted: e.Since}
-	return !c.during(from, e.At)[fault{stuck, e.Service, ""}] && c.good(from, n) && c.good(e.At-goodSpell, n)
+	if c.during(from, e.At)[fault{stuck, e.Service, ""}] || !c.good(from, n) || !c.good(e.At-goodSpell, n) {
+		return false
+	}
+	return e.Cause != keelwright.CauseUnreachable.String() || !c.awaitsName(e.Service, e.Since, e.At)
 }
 
 // refusedForAStall reports a refusal of a call that would have waited its full second, when the last five
@@ -379,17 +382,20 @@ func (c *checker) checkProgress(all []*transaction, services []string) {
 		client string
 		start  time.Duration
 	}
-	tries, commits := map[stretch]int{}, map[stretch]int{}
+	failures, commits := map[stretch]int{}, map[stretch]int{}
 	for _, tx := range all {
 		s := stretch{tx.Node, tx.At.Truncate(goodSpell)}
-		if tries[s]++; tx.outcome == committed {
+		awaitsName := func(service string) bool { return c.awaitsName(service, tx.At, tx.At) }
+		if tx.outcome == committed {
 			commits[s]++
+		} else if !slices.ContainsFunc(tx.services(), awaitsName) {
+			failures[s]++
 		}
 	}
 	for _, e := range c.failedBegins {
-		tries[stretch{e.Node, e.At.Truncate(goodSpell)}]++
+		failures[stretch{e.Node, e.At.Truncate(goodSpell)}]++
 	}
-	for s, count := range tries {
+	for s, count := range failures {
 		from, n := s.start-goodSpell, need{asker: s.client, services: services, minted: s.start}
 		fs := c.during(from, s.start+goodSpell)
 		if count >= enough && commits[s] == 0 && c.good(from, n) && c.good(s.start, n) &&
