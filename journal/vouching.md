@@ -30,7 +30,7 @@ The rules for a blackout assume that nobody remembers, so they only guard an abo
 1. **A majority is wide if half of the group is in it and has run since the series opened, or if one more member has answered.** Package `quorum` has the argument. The second half lets epochs close after a blackout, and after the first replacement for a dead zone. It outlasts two bad disks, and an abort that it finds no record of is only presumed.
 2. **Any other majority needs every service, in both phases.** It closes no epoch, since a closing asks none.
 3. **The others get a second first,** as they may know of an abort that no service does. The wait begins once for each series, so a member that comes and goes cannot prolong it.
-4. **The services stand in only above round 2^24.** We found this need by reading. C may hold a list from a closing's round 256, whose promises AD has forgotten. If the services committed in round 2, the next closing would prefer that list.
+4. **The services stand in only above round 2^24 for each member that has restarted.** We found this need by reading. C may hold a list from a closing's round 256, whose promises AD has forgotten. If the services committed in round 2, the next closing would prefer that list.
 
 ## What no rule can keep
 
@@ -38,7 +38,7 @@ Every service holds its part, and ADBE has no record. A commit may have been tol
 So can a commit that no service has applied, if it had outbid an abort that B accepted. Both are [core-8](silence-is-not-an-abort.md#the-limit-an-outcome-that-no-disk-has). To close them, no abort could be told until a service had saved it, and lookups would need a service whenever a zone is away.
 The simulator aims at this, by cutting services off just as they are told, and met it in 20 transactions of 600 seeds.
 
-Rule 4 has a gap that we have only reasoned about. If two restarts have already sent a series' ballots that high, and a zone then loses writes before it closes, the forgotten ballot can be the higher one again.
+Rule 4 first had one fixed round. A closing that had outbid earlier stand-ins was then the higher one again, which [split a transaction](bugs/check-7001-the-services-stood-in-below-a-forgotten-closing.md).
 
 ## What it costs
 

@@ -3,6 +3,8 @@ package protocol_test
 import (
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A lostZone is a power cut that takes the last writes of A and D. Some had missed those, and the rest remember.
@@ -151,33 +153,56 @@ func TestALostZoneKeepsAnAbortThatOnlyItsClientKnows(t *testing.T) {
 	})
 }
 
-// Only C has accepted the epoch's list, which leaves t1 out, in a far higher ballot than the others recall.
+// outbidAClosing has only C accept the epoch's list, which leaves t1 out, and the services commit after the power cut.
+func (z lostZone) outbidAClosing(id protocol.ID, cutPower func()) {
+	z.delay("A C D F", "Phase1a")
+	z.delay("A D F", "Close2a")
+	z.down("client")
+	for z.process("C").acceptor().Inspect(id).Accepted == nil && z.now < time.Minute {
+		z.run(100 * time.Millisecond)
+	}
+	if z.process("C").acceptor().Inspect(id).Accepted == nil {
+		z.t.Fatal("C has accepted no list")
+	}
+	cutPower()
+	z.delay("port", "Decision")
+	z.run(5 * time.Second)
+	z.require("vessel applies t1")
+	z.down("port", "B") // whose memory would give the outcome away
+	z.up("B")
+	z.lose()
+	z.heal()
+	z.run(20 * time.Second)
+	z.up("port", "client")
+	z.lookUp()
+	z.requireOneOutcome()
+}
+
+// The list has a far higher ballot than the others recall.
 func TestTheServicesOutbidWhatALostZoneHadPromised(t *testing.T) {
 	withLostZone(t, func(z lostZone, cutPower func()) {
 		z.leave()
 		z.delay("A B C D E F", "Vote Ask")
+		z.outbidAClosing(z.submit("C"), cutPower)
+	})
+}
+
+// B and E have restarted before, so the list's ballot is above one in which the services were to stand in.
+func TestTheServicesOutbidWhatALostZoneHadPromisedAfterEarlierRestarts(t *testing.T) {
+	withControl(t, "the disks are whole", func(t *testing.T, isControl bool) {
+		z := lostZone{rig: startRig(t, six), missed: []string{"B", "E"}, knowing: []string{"C", "F"}}
+		z.backUp()
+		z.process("D").backup = z.process("D").log.clone()
+		z.isolate("A")
+		z.isolate("D")
+		z.delay("A B C D E F", "Vote Ask Report")
 		id := z.submit("C")
-		z.delay("A C D F", "Phase1a")
-		z.delay("A D F", "Close2a")
-		z.down("client")
-		for z.process("C").acceptor().Inspect(id).Accepted == nil && z.now < time.Minute {
-			z.run(100 * time.Millisecond)
-		}
-		if z.process("C").acceptor().Inspect(id).Accepted == nil {
-			z.t.Fatal("C has accepted no list")
-		}
-		cutPower()
-		z.delay("port", "Decision")
+		z.down("B", "E")
+		z.up("B", "E")
 		z.run(5 * time.Second)
-		z.require("vessel applies t1")
-		z.down("port", "B") // whose memory would give the outcome away
-		z.up("B")
-		z.lose()
-		z.heal()
-		z.run(20 * time.Second)
-		z.up("port", "client")
-		z.lookUp()
-		z.requireOneOutcome()
+		clear(z.cuts)
+		z.leave()
+		z.outbidAClosing(id, func() { z.cutPower(!isControl) })
 	})
 }
 

@@ -41,7 +41,10 @@ var evenBugs = []bug{
 		{protocol, "s.standInAt = ps.now + vouchWait", "s.standInAt = ps.now"},
 	}},
 	{"stand-ins-use-a-low-ballot", "Their ballot is below one that the restarted members have forgotten.", []edit{
-		{protocol, "protocol.Ballot{Round: 1 << 24}", "protocol.Ballot{Round: 1 << 4}"},
+		{protocol, "roundsPerRestart = 1 << 24", "roundsPerRestart = 1 << 4"},
+	}},
+	{"stand-ins-ignore-later-restarts", "It is no higher after four restarts than after two.", []edit{
+		{protocol, "uint32(restarted) * roundsPerRestart", "uint32(min(restarted, 1)) * roundsPerRestart"},
 	}},
 	{"nobody-stands-in", "An even group's majority with two restarted members decides nothing.", []edit{
 		{protocol, "a.Majority() && a.Restarted > 1 {", "a.Majority() && false {"},

@@ -16,13 +16,29 @@ import (
 // does. It is spent from the 5 s in which locks are released.
 const vouchWait = time.Second
 
-// The participants of an even group stand in only above standInBallot. The restarted members may have forgotten their
-// promises to some ballot whose proposal is with a member that is away. If that were the higher one, a later quorum
-// would prefer it to what the participants have been told. Other ballots climb by at most 256 rounds at a time.
-var standInBallot = protocol.Ballot{Round: 1 << 24}
+// roundsPerRestart is far more than any ballots climb by themselves, which is at most 256 rounds at a time.
+const roundsPerRestart = 1 << 24
 
-// standsIn reports whether the participants may be asked to stand in for acceptors in a ballot.
-func (ev *env) standsIn(b protocol.Ballot) bool { return !ev.even() || standInBallot.Less(b) }
+// standInBallot is the ballot above which the participants of an even group stand in. Two restarted members may have
+// forgotten their promises to a closing whose list is with a member that is away. If that ballot were the higher one,
+// a later quorum would prefer the list to what the participants have been told.
+//
+// A closing outbids earlier stand-ins, so no fixed ballot would do, and this one rises with each member that has
+// restarted. At most one of that closing's majority had, since it was vouched for. A majority that has forgotten it has
+// two of those, both restarted, and all the members that it left out. So it counts more than anybody could have then.
+func (ps *peers) standInBallot(c *coordination) protocol.Ballot {
+	restarted := 1 // if the series is not known, then neither are the restarts
+	if s := c.epoch.series; s.Incarnations != nil {
+		t := ps.tallyOf(ps.reachableMembers()|c.tally.Heard(), s)
+		restarted = max(1, (t.Heard() &^ t.Unrestarted()).Count())
+	}
+	return protocol.Ballot{Round: uint32(restarted) * roundsPerRestart}
+}
+
+// standsIn reports whether the participants may be asked to stand in for acceptors in a coordination's ballot.
+func (ps *peers) standsIn(c *coordination) bool {
+	return !ps.even() || ps.standInBallot(c).Less(c.Ballot())
+}
 
 // noteRestarts runs periodically, and starts the wait once some majority within reach cannot vouch for a series. It
 // starts only once, so that a member which comes and goes cannot prolong it.
@@ -40,5 +56,5 @@ func (ps *peers) awaitedVouchers(s *series) bool { return s.standInAt != 0 && ps
 
 // needsStandIns reports whether a ballot has stalled for want of the participants, who have no say in it.
 func (tk *takeover) needsStandIns(c *coordination) bool {
-	return !tk.standsIn(c.Ballot()) && tk.peers.isMajority(c.tally.Heard()) && tk.peers.awaitedVouchers(c.epoch.series)
+	return tk.peers.awaitedVouchers(c.epoch.series) && tk.peers.isMajority(c.tally.Heard()) && !tk.peers.standsIn(c)
 }
