@@ -82,7 +82,30 @@ func TestALieBesideAnOldDiskCannotChangeAToldOutcome(t *testing.T) {
 	})
 }
 
-// To B, C and port this is the history above, but every disk is whole and vessel is honest. So here they must abort.
+// The same with no lie: vessel's store goes back too, and so vetoes a part that it has never seen.
+func TestAStoreThatGoesBackBesideAnOldDiskCannotChangeAToldOutcome(t *testing.T) {
+	withOpenBug(t, "core-2", "B's disk is whole", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.backUp()
+		vessel := r.process("vessel").store
+		before := vessel.disk.clone()
+		r.isolate("C")
+		r.delay("port vessel", "Decision")
+		r.submit("A")
+		r.require("client is told t1 committed")
+		r.down("A", "B", "vessel")
+		if r.lose(); !isControl {
+			r.process("B").log = r.process("B").backup
+		}
+		vessel.memory, vessel.disk = before.clone(), before
+		r.heal()
+		r.up("B", "vessel")
+		r.run(5 * time.Second)
+		r.requireOneOutcome()
+	})
+}
+
+// To B, C and port this is each history above, but every disk is whole and vessel is honest. So here they must abort.
 func TestAVetoBesideARestartedMemberReleasesTheOthersLocks(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, rigSetup{})

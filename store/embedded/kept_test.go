@@ -3,10 +3,12 @@ package embedded
 import (
 	"encoding/binary"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/api"
@@ -125,6 +127,26 @@ func TestATicketIsUsedOnceThroughACrashAndThenExpires(t *testing.T) {
 	want("two minutes later", 1, false)
 	run(1)
 	want("once no replica would admit it", 1, true)
+}
+
+// Its service syncs afterwards, so a wait here would cost each joined call a second flush.
+func TestATicketWaitsForNoSync(t *testing.T) {
+	var disk sync.Mutex
+	db := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			disk.Lock()
+			defer disk.Unlock()
+		}
+		return nil
+	})), nil)
+	disk.Lock()
+	stall := time.AfterFunc(10*time.Second, disk.Unlock)
+	_, err := db.UseTicket(t.Context(), [32]byte{1})
+	if !stall.Stop() {
+		t.Fatal("it has waited for a stalled disk")
+	}
+	disk.Unlock()
+	check(t, err)
 }
 
 func TestTheOwnerOfAResultIsKeptForLongerThanTheResult(t *testing.T) {

@@ -188,7 +188,8 @@ func (tl *timeline) hasMajority(group []*member, fs faults, start time.Duration,
 				names = append(names, m.name)
 			}
 		}
-		unvouched := n.standIns && len(names) == majority && restarts > 1
+		helps := func(m *member) bool { return !slices.Contains(names, m.name) && fs.talkToAll(m.name, names) }
+		unvouched := n.standIns && len(names) == majority && restarts > 1 && !slices.ContainsFunc(group, helps)
 		whole := even && !unvouched || len(names) == len(group)
 		if !ok || !fs.talkToAll(n.asker, names) || (n.noFirst || n.wholeGroup) && !whole || n.everyMember && len(names) < len(group) {
 			continue

@@ -30,6 +30,21 @@ func TestAnEvenGroupIsExcusedLess(t *testing.T) {
 	}
 }
 
+func TestTwoRestartsExcuseAWaitForAServiceOnlyInABareMajority(t *testing.T) {
+	const frozen = "0 a0 joined; 0 a1 joined; 0 a2 joined; 0 a3 joined; 0 a4 joined; 0 a5 joined; 9 z down; 9 a0 down;" +
+		"10 c begun z=1; 10.2 s locked; 20 s released aborted; 11 a1 booted;"
+	for _, c := range []struct{ name, record, want string }{
+		{"two of four have restarted", "11 a2 booted; 9 a3 down", ""},
+		{"only one has", "9 a3 down", noFrozenLock},
+		{"a fifth is in reach", "11 a2 booted", noFrozenLock},
+		{"even one with an empty disk", "11 a2 booted; 11 a3 disk-lost", noFrozenLock},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			expectViolations(t, parse(t, frozen+c.record), settings{Retention: time.Minute}, c.want)
+		})
+	}
+}
+
 func TestOnlyAWaitInASeriesFromBeforeALossIsPutDownToIt(t *testing.T) {
 	const held = "0 a0 joined; 0 a1 joined; 0 a2 joined; 0 a3 joined; 9 a0 down; 10 c begun tx=s-2-t1; 10.2 s locked tx=s-2-t1; 20 s released aborted tx=s-2-t1;"
 	for record, want := range map[string]int{

@@ -46,20 +46,20 @@ func countFailed(all []*transaction) int {
 
 func TestAFailingStoreCostsOnlyTheTransactionsThatNeedIt(t *testing.T) {
 	t.Parallel()
-	// What is let in before the failure shows must wait for the store. A hang is the last to show, once the service has
-	// been silent for four times as long as the others' votes take, which here is about 15 ms.
-	const showsIn = 100 * ms
+	// What is let in before the failure shows must wait for the store. A refusal shows with the first vote, which here
+	// takes about 15 ms. A hang shows once the service has been silent for four times that, and one more is on its way.
+	showsIn := map[outage]time.Duration{refusesCalls: 30 * ms, refusesWrites: 30 * ms, hangs: 80 * ms}
 	// It is sent work until it is known to be down. One that hangs must first miss a vote deadline.
 	kinds := map[outage]time.Duration{refusesCalls: time.Second, refusesWrites: time.Second, hangs: 4 * time.Second}
 	for kind, noticedIn := range kinds {
 		t.Run(string(kind), func(t *testing.T) {
 			playOutage(t, kind, 8*time.Second, func(w *world) {
-				shownAt := w.now + showsIn
+				began := w.now
 				needIt, bystanders := w.offerMixedLoad(7 * time.Second)
 				w.runFor(time.Second - 10*ms)
 				for _, s := range w.stores[1:] {
-					if n := len(s.held); n > 0 && s.held[n-1].since > shownAt {
-						t.Errorf("a lock that was taken %v into the outage is frozen", s.held[n-1].since-shownAt+showsIn)
+					if n := len(s.held); n > 0 && s.held[n-1].since > began+showsIn[kind] {
+						t.Errorf("a lock that was taken %v into the outage is frozen", s.held[n-1].since-began)
 					}
 				}
 				letIn := len(slices.DeleteFunc(needIt, func(tx *transaction) bool { return tx.custody == refused }))
