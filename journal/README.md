@@ -50,6 +50,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [upgrades](upgrades.md): A running cluster and older stores are upgraded with nothing lost.
 - [operator-defaults](operator-defaults.md): Which unsafe defaults became refusals, and why some stay.
 - [marks-of-a-returning-acceptor](marks-of-a-returning-acceptor.md): Shortened marks undid part of a word, and old ones displaced the latest.
+- [review-of-changed-checks-since-3970b333](review-of-changed-checks-since-3970b333.md): Which checks became looser, which limits are trade-offs, and a split that a rule had left.
 - [review-of-changed-checks-since-d365d9fb](review-of-changed-checks-since-d365d9fb.md): Which checks became looser, and what the simulator's new excuse covers.
 - [review-of-changed-checks-since-b1bb3c70](review-of-changed-checks-since-b1bb3c70.md): Which checks became looser, which were restored, and why seed 91 was a real split.
 - [review-of-changed-checks-since-8a061a7a](review-of-changed-checks-since-8a061a7a.md): Which checks became looser, and which of the new limits are limits.

@@ -823,7 +823,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-4101](core-4101-a-path-blocked-towards-the-dialer.md) | If only an acceptor's large packets were lost, nobody moved to TCP | fixed |
 | [lang-4003](lang-4003-a-relay-took-another-services-events.md) | In a shared database, one service's relay took another's events | fixed |
 | [lang-4004](lang-4004-a-key-outside-a-transaction.md) | Outside a transaction, a call with a key went to the first shard | fixed |
-| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | fixed, but for a limit |
+| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | partly open |
 | [lang-4006](lang-4006-an-ignored-refusal-at-a-shard.md) | A function that ignored a shard's refusal of its direct write committed the rest | fixed |
 | [ops-4001](ops-4001-a-move-dropped-an-heirs-columns.md) | A move dropped the columns of a table that inherits from a sharded one | fixed |
 | [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md) | After a move was made again, a repair hid a restored target's loss | fixed |
@@ -864,7 +864,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-5002](lang-5002-the-look-for-orphans-read-too-much.md) | The look for orphans ran a table's policies and read its heirs | fixed |
 | [lang-5003](lang-5003-an-escaped-call-and-a-key-at-a-shard.md) | With a key at a later shard, every retry sent an escaped call again | fixed |
 | [lang-5004](lang-5004-a-repeat-confirmed-a-lost-change.md) | Between a shard's restore and its repair, a keyed repeat confirmed a change that no shard had | fixed |
-| [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | fixed |
+| [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | partly open |
 | [lang-5011](lang-5011-a-bad-key-did-not-fail-the-try.md) | A joined call with a bad shard key was left out, and the rest committed | fixed |
 | [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | fixed |
 | [lang-5013](lang-5013-an-oversized-request-is-called-escaped.md) | A request that gRPC cannot read is reported as escaped | open |
@@ -884,7 +884,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [ops-5010](ops-5010-a-reminder-of-a-second-loss-was-ignored.md) | A former owner that remembered one loss ignored the reminder of a later one | fixed |
 | [ops-5011](ops-5011-a-restored-leftover-was-called-stale.md) | A repair deleted the only copy of an emptied slot, which a backup had as a leftover | fixed |
 | [ops-5021](ops-5021-rotate-gave-a-replaced-machine-a-key.md) | `rotate` gave a replaced machine a valid key | fixed |
-| [ops-5022](ops-5022-a-backup-from-another-clusters-move.md) | After a move was made again in a new cluster, a repair hides a restored target's loss | fixed |
+| [ops-5022](ops-5022-a-backup-from-another-clusters-move.md) | After a move was made again in a new cluster, a repair hides a restored target's loss | partly open |
 | [ops-5023](ops-5023-a-keyed-call-in-a-pause-is-unknown.md) | The guide said that every call which a pause outlasts is busy | fixed |
 | [record-5002](record-5002-a-commit-took-a-new-disks-word.md) | After one `rejoin`, `Commit` called a service that was only down invalid | fixed |
 | [sql-5902](sql-5902-an-uncounted-cascade-had-no-look.md) | An abort cascaded to an orphan in a table with a trigger for each statement | fixed |
@@ -918,8 +918,11 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [review-1](review-1-a-broker-dropped-an-acknowledged-event.md) | A broker dropped an event that it had acknowledged | fixed |
 | [review-2](review-2-a-standby-on-an-old-timeline.md) | A standby on an old timeline passed for a copy | fixed |
 | [shard-6001](shard-6001-a-move-left-an-undeclared-table-behind.md) | A move left the rows of an undeclared table behind | fixed |
-| [shard-6002](shard-6002-a-plain-call-read-the-wrong-shard.md) | A SQL shard answered a plain call for another shard's rows with nothing | fixed |
+| [shard-6002](shard-6002-a-plain-call-read-the-wrong-shard.md) | A SQL shard answered a plain call for another shard's rows with nothing | partly open |
 | [wrap-1](wrap-1-an-embedded-store-skipped-its-wrappers-checks.md) | A type that embedded a store had its `Prepare` skipped | fixed |
-| [adopt-8](adopt-8-another-users-code-could-not-be-ended.md) | With the guide's grants, a part that hung in another user's procedure kept its locks | fixed |
+| [adopt-8](adopt-8-another-users-code-could-not-be-ended.md) | With the guide's grants, a part that hung in another user's procedure kept its locks | partly open |
 | [guard-6002](guard-6002-any-client-could-fetch-a-result.md) | Any client could fetch another's result | fixed |
 | [guard-6003](guard-6003-a-command-kept-a-revoked-layout-for-a-round.md) | A command kept a revoked acceptor's layout for one more round | fixed |
+| [check-7001](check-7001-the-services-stood-in-below-a-forgotten-closing.md) | After earlier restarts, a zone's lost writes split a transaction | fixed |
+| [check-7002](check-7002-one-request-runs-anothers-work.md) | Code that requests share runs one's work in another's transaction | a limit |
+| [check-7003](check-7003-an-unread-routines-local-setting.md) | The local setting of a routine that cannot be read lasts until the vote | a limit |

@@ -1,6 +1,9 @@
 # core-2. A lying service changed a told outcome
 
-**Partly open.** It is fixed while the acceptors' disks are whole, and even groups do not have it.
+**A limit.** Verdict of a second reading (model-labelled): confirmed. A lie beside an old disk gives the same messages as an honest veto, and so does a store that has gone back with that disk.
+Its test is `TestALieBesideAnOldDiskCannotChangeAToldOutcome`, and for such a store `TestAStoreThatGoesBackBesideAnOldDiskCannotChangeAToldOutcome` (`internal/protocol`).
+
+It is fixed while the acceptors' disks are whole, and even groups do not have it.
 
 **How it showed.** With one acceptor cut off, a credential that both vetoed and voted prepared, or that invented a ballot, had both outcomes told.
 

@@ -10,4 +10,4 @@
 
 **What could avoid both.** A store could save, a second ahead, the latest time of issue of any ticket that it has taken, and after a crash refuse all that are no later. That takes one flush a second, but also a new method of the store, and in PostgreSQL a sure sign of a crash. It was not built.
 
-**Test.** None. `TestATicketWaitsForNoSync` went with that fix, and the figure above was not measured again.
+**Test.** None shows the abort, and the figure above was not measured again. `TestATicketWaitsForNoSync` keeps the store from adding a second flush to its service's.

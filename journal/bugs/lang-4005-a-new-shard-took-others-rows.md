@@ -1,6 +1,9 @@
 # lang-4005. A new SQL shard took other shards' rows until it was admitted
 
-**Refused, with a limit.** No write passes from the shard's first start on, and one from before stops that start. The outside search of the clients and connectors found it.
+**A limit, and otherwise refused.** Verdict of a second reading (model-labelled): confirmed for a database that has never been a shard. The two seconds before a later table's guard are not covered by that argument, and are a known issue.
+Its test is `TestANewShardStartsOnlyOnEmptyTables` (`verify/e2e/shards`).
+
+No write passes from the shard's first start on, and one from before stops that start. The outside search of the clients and connectors found it.
 
 **How it showed.** For about 50 ms after a new shard started, its pool confirmed plain writes to the sharded tables. With two of three acceptors down, it did so throughout. The rows stayed in the wrong database, and `shard add` stopped at them.
 

@@ -1,6 +1,9 @@
 # limit-18. `Join` in middleware can commit half a handler
 
-**A limit.** The usual kinds of middleware are refused, and one made of plain functions cannot be. The review of the documents' warnings found it.
+**A limit.** Verdict of a second reading (model-labelled): confirmed. Go tells nobody else of a panic that has been recovered.
+Its test is `TestMiddlewareOfPlainFunctionsAbortsUnlessItHidesThePanicAltogether` (`verify/e2e/middleware`).
+
+The usual kinds of middleware are refused, and one made of plain functions cannot be. The review of the documents' warnings found it.
 
 **Cause.** Middleware inside the function can hide a panic, and the function then returns nil.
 

@@ -1,6 +1,9 @@
 # limit-6. A joined call to a replica without Keelwright was told that nothing was applied
 
-**Fixed for gRPC, and a limit for HTTP.** The review of the documents' warnings found it. During a rolling deployment, three tries of one keyed order were each told *aborted*, and left three invoices.
+**A limit for HTTP, and fixed for grpc-go.** Verdict of a second reading (model-labelled): confirmed. A route that takes any request runs this one too.
+Its test is `TestACallThatAServerWithoutKeelwrightRanIsReportedAndNotRepeated` (`verify/e2e/middleware`).
+
+The review of the documents' warnings found it. During a rolling deployment, three tries of one keyed order were each told *aborted*, and left three invoices.
 
 **Cause.** A plain server ignores a joined request's headers, and a reply with no receipt was taken for any other failure. After a lock conflict, `Run` itself sent the request again.
 

@@ -1,6 +1,9 @@
 # limit-7. Python committed half a handler that did not wait for its task
 
-**Refused where it can be seen, and the rest is a limit.** The review of the documents' warnings found it. Transfers committed with their debit and no credit.
+**A limit, and refused where it can be seen.** Verdict of a second reading (model-labelled): confirmed. A callback that will write and one that will not are alike until they run.
+Its test is `aStageThatRunsAfterItsFunctionGetsAnErrorAndSendsNothing` in Java, `test_a_callback_that_runs_after_its_function_gets_an_error_and_writes_nothing` in Python, and "a promise that goes on after its function gets an error, and writes nothing" in TypeScript.
+
+The review of the documents' warnings found it. Transfers committed with their debit and no credit.
 
 **Cause.** A scope looked only for requests in progress.
 

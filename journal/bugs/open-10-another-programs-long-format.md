@@ -1,6 +1,9 @@
 # open-10. On MySQL, another program's long XA format makes a crash lose votes
 
-**Open.** The store now refuses work once it has seen such a format. The votes that it gave before that can still be lost. The testing of MySQL found it: after committed XA transactions with a `formatID` of 2^40, a crash lost 40 of 60 votes.
+**A limit.** Verdict of a second reading (model-labelled): confirmed. Nothing shows before a vote that another program will use such a format after it.
+Its test is `TestOtherProgramsLongFormatsLoseNoVoteInACrash` (`store/mysql`).
+
+The store now refuses work once it has seen such a format. The votes that it gave before that can still be lost. The testing of MySQL found it: after committed XA transactions with a `formatID` of 2^40, a crash lost 40 of 60 votes.
 
 **Cause.** MySQL's parser takes 63 bits, InnoDB keeps 32, and recovery orders the names wrongly. MySQL 9.6.0 is no better: under plain XA a crash kept 7 of 30 prepared transactions there, as on 8.4.2.
 

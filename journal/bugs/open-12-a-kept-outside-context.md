@@ -1,6 +1,9 @@
 # open-12. A write with a kept `Outside` context outlasts an abort
 
-**Refused, and the rest is a limit.** [The search for lost contexts](../lost-context.md#what-is-left) left it.
+**A limit, and refused where it can be seen.** Verdict of a second reading (model-labelled): confirmed. On another goroutine, a slip and a background worker make the same call.
+Its test is `TestTheOutsideContextThatRunWasGivenCannotWriteForItsTry` (`verify/e2e/middleware`).
+
+[The search for lost contexts](../lost-context.md#what-is-left) left it.
 
 **Fix.** A function may use no context that is older than itself. On the goroutine of `Run`'s function or of a joined handler, an `Outside` context or an ordinary request's that was marked before the function began is refused, and aborts the try.
 In a store's own handler it is refused too. A function that uses another transaction's context fails both. [The design](../older-contexts.md) has the options and the costs.

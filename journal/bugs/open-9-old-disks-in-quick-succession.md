@@ -1,6 +1,9 @@
 # open-9. More than F disks can go back before the group has caught up
 
-**Partly open.** After restarts, what is left of it is [core-8](core-8-more-than-f-old-disks.md). For snapshots of memory no fix is possible, as shown below. The audit [found it](../audit-findings.md#findings).
+**A limit.** Verdict of a second reading (model-labelled): confirmed. Those who can talk are in the same state in two histories, and one of those demands an abort.
+Its test is `TestMostAcceptorsResumedFromSnapshotsCannotChangeAnOutcome` (`internal/protocol`).
+
+After restarts, what is left of it is [core-8](core-8-more-than-f-old-disks.md). For snapshots of memory no fix is possible, as shown below. The audit [found it](../audit-findings.md#findings).
 
 **How it showed.** Disks came back old ten seconds apart, and 974 applied commits were then said to have aborted.
 

@@ -1,6 +1,6 @@
 # ops-5022. After a move was made again in a new cluster, a repair hid a restored target's loss
 
-**Fixed.** It is what [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md) left. The outside search of the operator's tools suspected it from the code.
+**Fixed,** but for [moves that `3970b333` made](../../docs/known-issues.md). It is what [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md) left. The outside search of the operator's tools suspected it from the code.
 
 **How it showed.** Two PostgreSQL shards were restored to before a move, into a new cluster, with `KEELWRIGHT_STORE_MOVE`. They took bookings, and the move was made again. The target was then restored from a backup of the old cluster's move, which took that setting again, and a generation. The repair named no loss, and `Await` confirmed 44 of 75 bookings whose rows no shard had. With the backup from before the move, the repair named the slots, and `Await` failed.
 

@@ -1,6 +1,9 @@
 # report-2. Readers of MariaDB's and MySQL's binary log see aborted parts
 
-**A limit.** The service's tables and its standbys are right.
+**A limit.** Verdict of a second reading (model-labelled): confirmed. A vote must be in the log, and the server does not say what its readers do with it.
+Its test is `TestAnAbortedPartIsInTheBinaryLogAndInNoTable` (`store/mysql`).
+
+The service's tables and its standbys are right.
 
 **How it showed.** Billing voted, and the vessel declined. The table still had 1000. The log's last row event had 1777, and another had the aborted outbox event. Under load, 38 of 38 aborted bookings were in MariaDB's log, and 31 of 32 in MySQL's.
 

@@ -1,6 +1,9 @@
 # shard-6002. A SQL shard answered a plain call for another shard's rows with nothing
 
-**Refused, with a limit.** Only a line in the guide had guarded it.
+**A limit, and otherwise refused.** Verdict of a second reading (model-labelled): confirmed for a handler's own read, since the rows are absent and a statement need not name their key. The libraries' start is not covered by that argument, and is a known issue.
+Its test is `TestAShardsDatabaseAnswersNoRequestThatHasNoKey` (`verify/e2e/shards`), of what is detected.
+
+Only a line in the guide had guarded it.
 
 **How it showed.** After a split, a caller went on reading a customer by an ordinary HTTP request. That reached the first shard, which answered that there was no such customer.
 

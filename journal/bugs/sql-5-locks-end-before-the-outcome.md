@@ -1,6 +1,9 @@
 # sql-5. Joined calls lost their locks before the outcome
 
-**Open.** After a restart, another program can take a row that a held part only locked, for which `TestOtherProgramsWaitForALockedRowAfterARestart` is marked as a known bug. That is the server's own behaviour under any XA client, as `TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem` shows. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md).
+**A limit.** Verdict of a second reading (model-labelled): confirmed. The server gives the row away before any code of ours can run.
+Its test is `TestOtherProgramsWaitForALockedRowAfterARestart` (`store/mysql`).
+
+After a restart, another program can take a row that a held part only locked, for which `TestOtherProgramsWaitForALockedRowAfterARestart` is marked as a known bug. That is the server's own behaviour under any XA client, as `TestAfterARestartAnotherProgramFindsAPartsRowsAsPlainXALeavesThem` shows. See [mariadb-checked-at-open.md](../mariadb-checked-at-open.md).
 
 **Why no refusal helps.** Take two runs that are the same until the vote. In one the server restarts, and another program takes the row before the store has connected. So the store could only refuse, beforehand, every part that locks a row and does not change it.
 The server does not say which parts do, and any `UPDATE` may, so that would refuse nearly all work.
