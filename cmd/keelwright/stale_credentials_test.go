@@ -43,3 +43,14 @@ func TestNoTwoCredentialsShareOnlySomeNames(t *testing.T) {
 		}
 	}
 }
+
+// --replace never overwrites the old profile, so that is still there when every profile is rotated.
+func TestARotationRevivesNoCredentialWhoseNamesWereChanged(t *testing.T) {
+	s := newShell(t)
+	s.found(1)
+	const authority = " --authority c/authority.toml"
+	s.ok("issue service yard reefer --replace --out both.toml" + authority)
+	s.fails("rotate both.toml c/services/yard.toml"+authority, "serves reefer, yard")
+	s.ok("rotate both.toml" + authority)
+	s.ok("issue service yard reefer --out replica.toml" + authority)
+}

@@ -27,23 +27,51 @@ func (i Issue) services() []string {
 	return i.Services
 }
 
+// overlaps reports whether a credential is current, and shares some of the names but not all.
+func (a *Authority) overlaps(issue Issue, names []string) bool {
+	held, wanted := slices.Sorted(slices.Values(issue.services())), slices.Sorted(slices.Values(names))
+	shared := slices.ContainsFunc(held, func(name string) bool { return slices.Contains(wanted, name) })
+	return shared && !slices.Equal(held, wanted) && a.isCurrent(issue)
+}
+
+func (a *Authority) isCurrent(i Issue) bool {
+	return !i.Replaced && !i.Expired(time.Now()) && !a.trust.Bars(i.Credential) && a.trust.Trusts(i.CA)
+}
+
+func (i Issue) describeServices() string {
+	names := slices.Sorted(slices.Values(i.services()))
+	return fmt.Sprintf("the credential of %s serves %s", i.Holder, strings.Join(names, ", "))
+}
+
 // ClearOverlaps refuses names that are some but not all of a current credential's, or more than them.
 // With replace it marks each such credential as replaced instead, for the operator to revoke.
 func (a *Authority) ClearOverlaps(names []string, replace bool) error {
-	wanted := slices.Sorted(slices.Values(names))
 	for n, issue := range a.Issued {
-		held := slices.Sorted(slices.Values(issue.services()))
-		shared := slices.ContainsFunc(held, func(name string) bool { return slices.Contains(wanted, name) })
-		current := !issue.Replaced && !issue.Expired(time.Now()) && !a.trust.Bars(issue.Credential) && a.trust.Trusts(issue.CA)
-		if !current || !shared || slices.Equal(held, wanted) {
+		if !a.overlaps(issue, names) {
 			continue
 		}
 		if !replace {
-			return fmt.Errorf("nothing was issued: the credential of %s serves %s, and a thief of either could stop the other's services. "+
+			return fmt.Errorf("nothing was issued: %s, and a thief of either could stop the other's services. "+
 				"Give exactly those names, or give --replace and run `keelwright revoke --replaced` once the new one is in use",
-				issue.Holder, strings.Join(held, ", "))
+				issue.describeServices())
 		}
 		a.Issued[n].Replaced = true
+	}
+	return nil
+}
+
+// checkNotRenamed refuses a new key for a profile whose names have gone to another credential. One that is still
+// current passes, since an earlier release recorded no names, and a rotation is how the ledger learns them.
+func (a *Authority) checkNotRenamed(p *Profile) error {
+	isOwn := func(i Issue) bool { return i.Key == p.Credential().Key && a.isCurrent(i) }
+	if p.Identity.Role != pki.RoleService || slices.ContainsFunc(a.Issued, isOwn) {
+		return nil
+	}
+	for _, issue := range a.Issued {
+		if a.overlaps(issue, p.Identity.Services) {
+			return fmt.Errorf("it is out of date, since %s. Delete it, and rotate the profile with those names",
+				issue.describeServices())
+		}
 	}
 	return nil
 }
