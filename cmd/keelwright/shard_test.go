@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -71,4 +72,19 @@ func TestAShardThatJoinsAnotherClusterServesNothingUntilItIsRepaired(t *testing.
 	if err := update(s.ctx); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestTheMoverIsToldWhichAcceptorANewShardWaitsFor(t *testing.T) {
+	s := newShell(t)
+	s.found(3)
+	s.start(serve0, nil)
+	s.start(serve1, nil)
+	s.ok("issue client " + shard.Mover + " yard --authority c/authority.toml --out mover.toml")
+	profile := filepath.Join(s.dir, "c/services/yard.toml")
+	service := must(keelwright.Start(s.ctx, profile, openEmptyStore(t), keelwright.WithShards(1)))
+	defer service.Close()
+	s.await("the reason", func() bool {
+		status := s.command("shard status yard --profile mover.toml")
+		return status.Run() != nil && strings.Contains(fmt.Sprint(status.Stderr), "acceptors [2] can save its name")
+	})
 }

@@ -119,6 +119,9 @@ func (h *Host) tellTable(question string) (reply steps.Reply, err error) {
 		}
 		return err
 	})
+	if why := h.p.failovers.awaits.Load(); err != nil && why != nil {
+		err = fmt.Errorf("%w: %s", err, string(*why))
+	}
 	return reply, err
 }
 
