@@ -40,6 +40,8 @@ The simulator aims at this, by cutting services off just as they are told, and m
 
 Rule 4 first had one fixed round. A closing that had outbid earlier stand-ins was then the higher one again, which [split a transaction](bugs/check-7001-the-services-stood-in-below-a-forgotten-closing.md).
 
+An empty disk counts as the one more member, and so [as one of the two bad disks](bugs/core-7002-two-lost-writes-leave-no-room-for-another-disk.md).
+
 ## What it costs
 
 - **Nothing on the path of a commit,** in messages or writes. Nor does anything change after one restart, or while five of six are in reach.

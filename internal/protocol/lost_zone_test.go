@@ -250,3 +250,23 @@ func TestAZoneThatRestartsBesideADeadOneWaitsForAServiceOrAMember(t *testing.T) 
 		})
 	}
 }
+
+// C remembered the abort, and comes back empty while F is away. That is a third bad disk, and one too many.
+func TestALostZoneRevivesNoCommitBesideAnEmptiedDisk(t *testing.T) {
+	withOpenBug(t, "core-8", "the zone's disks are whole", func(t *testing.T, isControl bool) {
+		z := lostZone{rig: startRig(t, six), missed: []string{"B", "E"}, knowing: []string{"C", "F"}}
+		z.backUp()
+		z.process("D").backup = z.process("D").log.clone()
+		z.abortBehindB("port")
+		z.require("vessel discards t1")
+		z.cutPower(!isControl)
+		z.down("C")
+		z.lose()
+		clear(z.cuts)
+		z.isolate("F")
+		z.wipe("C")
+		z.up("C")
+		z.run(20 * time.Second)
+		z.requireOneOutcome()
+	})
+}
