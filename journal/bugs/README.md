@@ -929,3 +929,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-7001](core-7001-a-rotation-revived-an-overlapping-credential.md) | A rotation revived a credential whose names had been changed | fixed |
 | [core-7003](core-7003-a-new-shard-did-not-say-what-it-waited-for.md) | A new shard did not tell the mover what it waited for | fixed |
 | [core-7002](core-7002-two-lost-writes-leave-no-room-for-another-disk.md) | Two disks that lose their last writes leave no room for another bad one | a limit |
+| [core-7004](core-7004-a-pause-failed-in-an-acceptors-upgrade.md) | A pause failed once while an acceptor was upgraded inside it | open |
