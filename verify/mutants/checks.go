@@ -36,7 +36,7 @@ var checks = []check{
 	{"simulator with outages and floods", []string{protocol}, false, goTest("verify/sim", "TestAFailingStore.*|TestOneClientsLookups.*")},
 	{"shares", []string{protocol}, false, goTest("internal", "TestAServiceIsBelieved.*|TestAServicesInvented.*|TestTransactionsThatAreStuck.*|TestManyRowsWhoseHolders.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
-	{"lost zones", []string{protocol}, false, goTest(protocol, "Test.*(LostZone|OldDisksOfSix|ASeatGoes).*")},
+	{"lost zones", []string{protocol}, false, goTest(protocol, "Test.*(LostZone|OldDisksOfSix|HalfOfSix|ASeatGoes).*")},
 	{"changes of size", []string{protocol}, false, goTest(protocol, "Test.*OfAnotherSize.*")},
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*|TestAWordCovers.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},

@@ -37,6 +37,9 @@ var evenBugs = []bug{
 		{protocol, "(answers.Unvouched() || ld.peers.majorityRestarted(", "(ld.peers.majorityRestarted("},
 		{protocol, "unvouched || cl.peers.presumesAborts", "cl.peers.presumesAborts"},
 	}},
+	{"first-five-presume", "Five members presume their aborts, though the one that could vouch is about to answer.", []edit{
+		{protocol, "return ps.now < w.endsAt && (", "return false && ("},
+	}},
 	{"stand-ins-come-at-once", "An even group turns to the services without waiting for those who remember.", []edit{
 		{protocol, "s.standInAt = ps.now + vouchWait", "s.standInAt = ps.now"},
 	}},

@@ -103,6 +103,9 @@ func (ld *leader) advance(c *coordination) {
 	if c.Phase() == paxos.Promising {
 		doubtful := mayBeLost || unknown && ld.peers.presumesAborts(c.epoch.series)
 		presumed := doubtful && value == protocol.Aborted && !c.Vetoed()
+		if presumed && c.vouchers.goesOn(ld.peers, c.tally, c.epoch.series) {
+			return
+		}
 		ld.proposeValue(c, value, presumed)
 		c.unrecorded = inDoubt && !presumed && c.AppliedBy() != ""
 		return
