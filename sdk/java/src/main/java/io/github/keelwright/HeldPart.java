@@ -14,10 +14,12 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -28,6 +30,10 @@ final class HeldPart implements Part {
   /** A parameter of a header, whose value may be in quotes. */
   private static final Pattern PARAMETER =
       Pattern.compile(";\\s*([^=;\\s]+)\\s*=\\s*(?:\"((?:[^\"\\\\]|\\\\.)*+)\"|([^;\\s]*))");
+
+  /** An encoded word of RFC 2047, in which Spring can send a file's name, and any space that parts it from the next. */
+  private static final Pattern WORD =
+      Pattern.compile("(?<!\\S)=\\?([\\w-]+)\\?([BQ])\\?([^?\\s]*)\\?=(?:\\s+(?==\\?))?");
 
   private final ServletContext application;
   private final Map<String, List<String>> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -46,6 +52,9 @@ final class HeldPart implements Part {
 
   /** Splits a request's body. The charset is that of the parts' headers. */
   static List<Part> parse(ServletRequest request, byte[] body, Charset charset) throws IOException {
+    if (body.length == 0) {
+      return List.of();
+    }
     String boundary = parameter(request.getContentType(), "boundary");
     String text = "\r\n" + new String(body, ISO_8859_1); // which has one character for each byte
     String[] pieces = text.split(Pattern.quote("\r\n--" + boundary), -1);
@@ -62,7 +71,7 @@ final class HeldPart implements Part {
         parts.add(part);
       }
     }
-    throw new IOException("the request's " + FORM_DATA + " does not end with the boundary that its type names");
+    throw new IOException("the request's parts do not end with the boundary that its type names");
   }
 
   private static String parameter(String header, String name) {
@@ -75,19 +84,36 @@ final class HeldPart implements Part {
     return null;
   }
 
+  /** Returns a parameter of the part's disposition, as Tomcat gives it. */
+  private String disposition(String name) {
+    String value = parameter(getHeader("Content-Disposition"), name);
+    try {
+      return value == null ? null : WORD.matcher(value).replaceAll(HeldPart::decode).trim();
+    } catch (IllegalArgumentException notAWord) {
+      return value.trim();
+    }
+  }
+
+  private static String decode(MatchResult word) {
+    Charset charset = Charset.forName(word.group(1));
+    String text = word.group(3);
+    return Matcher.quoteReplacement(word.group(2).equals("B")
+        ? new String(Base64.getDecoder().decode(text), charset)
+        : URLDecoder.decode(text.replace("%", "%25").replace("+", "%2B").replace('_', ' ').replace('=', '%'), charset));
+  }
+
   @Override
   public String getName() {
-    return parameter(getHeader("Content-Disposition"), "name");
+    return disposition("name");
   }
 
   @Override
   public String getSubmittedFileName() {
-    String disposition = getHeader("Content-Disposition");
-    String[] encoded = String.valueOf(parameter(disposition, "filename*")).split("'", 3); // as in UTF-8''caf%C3%A9
+    String[] encoded = String.valueOf(disposition("filename*")).split("'", 3); // as in UTF-8''caf%C3%A9
     if (encoded.length == 3) {
       return URLDecoder.decode(encoded[2].replace("+", "%2B"), Charset.forName(encoded[0]));
     }
-    return parameter(disposition, "filename");
+    return disposition("filename");
   }
 
   /** A relative name is in the application's temporary directory, which is a container's default too. */

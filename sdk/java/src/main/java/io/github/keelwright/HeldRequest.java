@@ -1,6 +1,7 @@
 package io.github.keelwright;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import jakarta.servlet.ReadListener;
 import jakarta.servlet.ServletException;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -64,10 +66,10 @@ final class HeldRequest extends HttpServletRequestWrapper {
 
   @Override
   public Collection<Part> getParts() throws IOException, ServletException {
-    if (!hasType(HeldPart.FORM_DATA)) {
-      throw new ServletException("the request has no parts, since its type is not " + HeldPart.FORM_DATA);
+    if (!String.valueOf(getContentType()).toLowerCase(Locale.ROOT).startsWith("multipart/")) {
+      throw new ServletException("the request has no parts, since its type is not multipart");
     } else if (parts == null) {
-      parts = HeldPart.parse(this, input.readAllBytes(), charset());
+      parts = HeldPart.parse(this, input.readAllBytes(), getCharacterEncoding() == null ? UTF_8 : charset());
     }
     return parts;
   }

@@ -173,6 +173,27 @@ class HttpTest {
   }
 
   @Test
+  void aRequestThatNamesNoCharsetOrIsUntidyReadsAsTheContainerWouldGiveIt() throws Exception {
+    WebServer.Routes describe = (request, response) -> {
+      response.setContentType("text/plain; charset=utf-8");
+      var out = response.getWriter();
+      new TreeMap<>(request.getParameterMap()).forEach((name, values) -> out.println(name + List.of(values)));
+      if (request.getContentType().startsWith("multipart")) {
+        request.getParts().forEach(part -> out.println(part.getName() + ": " + part.getSubmittedFileName()));
+      }
+    };
+    for (String name : List.of("é.txt", " a.txt ", "=?UTF-8?B?w6k=?= =?iso-8859-1?Q?a_=E9?= b", "a=?UTF-8?B?w6k=?=",
+        "=?none?B?w6k=?=")) {
+      respondsAlike(post("multipart/form-data; boundary=b", String.join("\r\n",
+          "--b", "Content-Disposition: form-data; name=\"" + name + "\"; filename=\"" + name + "\"", "", "one",
+          "--b", "Content-Disposition: form-data; name=field", "", "é", "--b--", "")), describe);
+    }
+    respondsAlike(post("multipart/mixed; boundary=b",
+        "--b\r\nContent-Disposition: form-data; name=field\r\n\r\none\r\n--b--\r\n"), describe);
+    respondsAlike(post("multipart/form-data; boundary=b", ""), describe);
+  }
+
+  @Test
   void aCallWhoseBodyCannotBeReadAbortsThoughItsErrorIsIgnored() {
     var broken = HttpRequest.newBuilder(server.uri("/")).POST(BodyPublishers.ofInputStream(() -> null)).build();
     for (TransactionFunction careless : List.<TransactionFunction>of(
