@@ -28,6 +28,9 @@ func wantAnothers(t *testing.T, got keelwright.Result, err error) {
 	if !committed || !strings.Contains(err.Error(), "a client of another name") || len(got.Values) > 0 {
 		t.Errorf("a stranger got %+v, %v, and should be told only that it has committed", got, err)
 	}
+	if errors.Is(err, keelwright.ErrCannotTell) || errors.Is(err, keelwright.ErrLost) {
+		t.Errorf("a stranger was told to doubt changes that the service has: %v", err)
+	}
 }
 
 // readers are the clients that come second, after the desk.
