@@ -23,7 +23,7 @@ func TestAFunctionMayUseNoContextThatIsOlderThanItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			kept, careful, careless := mark(t.Context()), newTry(1), newTry(2)
 			leave := careful.EnterFunction()
-			err := errors.Join(CheckOutside(mark(kept)), onAnotherGoroutine(kept))
+			err := errors.Join(CheckOutside(mark(t.Context())), CheckOutside(Outside(kept)), onAnotherGoroutine(kept))
 			leave()
 			if err != nil || hasFailed(careful) {
 				t.Errorf("a new mark, or the old one on another goroutine, got %v or failed the try", err)
@@ -39,6 +39,21 @@ func TestAFunctionMayUseNoContextThatIsOlderThanItself(t *testing.T) {
 				t.Errorf("after the function: %v", err)
 			}
 		})
+	}
+}
+
+// A function may call its own server's handler directly, as a route that serves a batch does.
+func TestARequestIsAsOldAsTheContextThatItIsServedWith(t *testing.T) {
+	older := map[string]context.Context{"outside": Outside(t.Context()), "request": MarkRequest(t.Context())}
+	for name, kept := range older {
+		try := newTry(1)
+		leave := try.EnterFunction()
+		meant, served := CheckOutside(MarkRequest(Outside(kept))), onAnotherGoroutine(MarkRequest(kept))
+		slip := CheckOutside(MarkRequest(kept))
+		leave()
+		if meant != nil || served != nil || slip != errOlderContext || !hasFailed(try) {
+			t.Errorf("%s: marked anew: %v; on a server's goroutine: %v; as it was kept: %v", name, meant, served, slip)
+		}
 	}
 }
 

@@ -56,8 +56,11 @@ func ExpectRequests() { servesRequests.Store(true) }
 
 // MarkRequest marks the context of a request that carries no transaction, unless it belongs to one already.
 func MarkRequest(ctx context.Context) context.Context {
-	if p := placeOf(ctx); p.refuse != nil {
+	switch p := placeOf(ctx); {
+	case p.refuse != nil:
 		return ctx
+	case HasPlace(ctx): // a function that calls a server's handler directly does not make an older context new
+		return withPlace(ctx, place{runs: new(runs), date: p.date})
 	}
 	return withPlace(ctx, place{runs: new(runs), date: date()})
 }
