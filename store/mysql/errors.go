@@ -21,6 +21,7 @@ const (
 	deadlock         = 1213
 	accessDenied     = 1227
 	manyRows         = 1242 // from a subquery
+	optionPrevents   = 1290 // such as read_only
 	cannotPrepare    = 1295
 	queryInterrupted = 1317
 	unknownXID       = 1397 // XAER_NOTA

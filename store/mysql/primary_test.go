@@ -8,6 +8,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
+	"github.com/keelwright/keelwright/store/mysql"
 )
 
 // The old primary stays up, and read-only. The write is made by another replica, so nothing that the reader's own store
@@ -50,6 +51,30 @@ func TestThePoolDeniesNoConfirmedWriteAfterASwitchover(t *testing.T) {
 	})
 	if rows != 1 {
 		t.Errorf("the pool reads %d rows, want 1", rows)
+	}
+}
+
+// Tickets have connections of their own, and nothing else that the store does uses those.
+func TestJoinedCallsAreAdmittedAgainAfterASwitchover(t *testing.T) {
+	t.Parallel()
+	pair, ctx := dialect.AsService().Pair(t), t.Context()
+	old := pair.Database(t)
+	address, dsn := old.Proxy()
+	store := open(t, dsn, mysql.NoHandler)
+	use := func(n byte) bool {
+		isNew, err := store.UseTicket(ctx, [32]byte{n})
+		return isNew && err == nil
+	}
+	if !use(1) {
+		t.Fatal("the control's ticket was refused")
+	}
+
+	old.Do(`SET GLOBAL read_only = ON`)
+	sqltest.Check(t, pair.Promote())
+	address.Redirect(pair.Standby.Address)
+	use(2) // which may be the call that notices
+	if !use(3) {
+		t.Error("the store records its tickets on the old primary")
 	}
 }
 
