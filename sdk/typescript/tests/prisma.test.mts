@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
 import { PrismaPg } from "@prisma/adapter-pg";
+import { drizzle } from "drizzle-orm/node-postgres";
 import { Decline, outside } from "keelwright";
+import knex from "knex";
 
 import { applied, db, kw, plainly } from "./harness.mjs";
 import { PrismaClient } from "./prisma/client.js";
@@ -49,6 +51,31 @@ async function beside(t: TestContext, work: Work, { shares = true, neighbour = t
   await other; // which is not harmed
   return outcome;
 }
+
+// The queries of Prisma, Knex and Drizzle run only once they are awaited, which is after outside has returned.
+test("a lazy query that outside returns is outside", async (t) => {
+  const shared = new PrismaClient({ adapter: new PrismaPg(db) });
+  t.after(() => shared.$disconnect());
+  const builder = knex({ client: "pg", connectionPool: db });
+  const outcome = await kw.run(async () => {
+    await outside(() => create(shared, "prisma"));
+    assert.equal((await outside(() => shared.counts.findUnique({ where: { k: "prisma" } })))?.n, 1);
+    await outside(() => builder("counts").insert({ k: "knex", n: 1 }));
+    await outside(() => drizzle(db).execute("INSERT INTO counts VALUES ('drizzle', 1)"));
+    throw new Decline("no");
+  }).catch((error) => error.reason);
+  assert.equal(outcome, "no");
+  assert.deepEqual(await stored(), { prisma: 1, knex: 1, drizzle: 1 });
+});
+
+test("what follows such a query is not outside", async () => {
+  const builder = knex({ client: "pg", connectionPool: db });
+  const outcome = await kw.run(async () => {
+    await outside(() => builder("counts").select()).then(() => db.query("INSERT INTO counts VALUES ('a', 1)"));
+  }).catch((error) => error.reason);
+  assert.match(outcome, /the handler's tx.db/);
+  assert.deepEqual(await stored(), {});
+});
 
 for (const [name, work] of Object.entries(works)) {
   for (const [when, neighbour] of [["by itself", false], ["in the tick of other code's lookup", true]] as const) {
