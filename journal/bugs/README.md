@@ -931,3 +931,9 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-7003](core-7003-a-new-shard-did-not-say-what-it-waited-for.md) | A new shard did not tell the mover what it waited for | fixed |
 | [core-7002](core-7002-two-lost-writes-leave-no-room-for-another-disk.md) | Two disks that lose their last writes leave no room for another bad one | a limit |
 | [core-7004](core-7004-a-pause-failed-in-an-acceptors-upgrade.md) | A pause failed once while an acceptor was upgraded inside it | open |
+| [case-7001](case-7001-java-garbled-a-files-name.md) | In Java, a joined upload's file name was garbled | fixed |
+| [case-7002](case-7002-a-stranger-was-told-to-doubt-a-commit.md) | A client of another name was told to doubt a commit | fixed |
+| [case-7003](case-7003-an-administrators-trigger-stops-the-service.md) | In MariaDB and MySQL, an administrator's new trigger stops a running service | open |
+| [case-7004](case-7004-a-handler-made-a-kept-context-new.md) | A server's handler made a kept context new | fixed |
+| [case-7005](case-7005-tickets-stayed-on-the-old-primary.md) | After a MariaDB or MySQL switchover, joined calls failed until a restart | fixed |
+| [case-7006](case-7006-outside-missed-a-lazy-query.md) | In TypeScript, `outside` did not cover a query builder's query | fixed |
