@@ -143,3 +143,43 @@ func (p *Participant) refusal() error {
 	}
 	return nil
 }
+
+// verdictWait is how long after a start ordinary statements wait for the acceptors to check the store. It is bounded,
+// since they must run in an outage too. The libraries wait as long for their agent.
+const verdictWait = 2 * time.Second
+
+// noteAdmission is called in each turn.
+func (p *Participant) noteAdmission() {
+	if !p.isAdmitted() && p.machine.Ready() {
+		close(p.admitted)
+	}
+}
+
+func (p *Participant) isAdmitted() bool {
+	select {
+	case <-p.admitted:
+		return true
+	default:
+		return false
+	}
+}
+
+// awaitVerdict is refusal, after a short wait if the service has only just started. It leaves a statement half of its
+// context's time, so that an outage fails none.
+func (p *Participant) awaitVerdict(ctx context.Context) error {
+	if p.isAdmitted() {
+		return p.refusal()
+	}
+	wait := time.Until(p.verdictBy)
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	select {
+	case <-p.admitted:
+	case <-p.ctx.Done():
+	case <-time.After(wait):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return p.refusal()
+}

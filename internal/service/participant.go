@@ -88,6 +88,8 @@ type Participant struct {
 	tag       identity.ClusterTag
 	storeID   atomic.Uint64   // once the store has been claimed
 	refused   atomic.Bool     // see refusal
+	admitted  chan struct{}   // closed once the acceptors have checked the store
+	verdictBy time.Time       // see awaitVerdict
 	tenure    identity.Tenure // read before then, and not changed
 	verdicts  Verdicts        // likewise, or nil
 	failovers failovers
@@ -134,6 +136,7 @@ func StartParticipant(ctx context.Context, s *setup.Setup, cfg ParticipantConfig
 	p := &Participant{
 		cfg: cfg, profile: s.Profile, logger: s.Logger, node: s.Node, sharding: sharding,
 		started: make(chan struct{}), done: make(chan struct{}),
+		admitted: make(chan struct{}), verdictBy: time.Now().Add(verdictWait),
 	}
 	if !s.Profile.IsTemporary() {
 		p.tag = identity.TagOf(s.Profile.Cluster)
@@ -256,6 +259,7 @@ func (p *Participant) step(now time.Duration) time.Duration {
 	}
 	p.reusable = slices.Delete(finished, 0, len(finished))
 
+	p.noteAdmission()
 	if p.cfg.Trace.Ready != nil && p.machine.Ready() && p.sharding.IsKept() {
 		p.cfg.Trace.Ready()
 		p.cfg.Trace.Ready = nil

@@ -51,7 +51,7 @@ func (r *Recorder) Record(ctx context.Context) error {
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-p.ctx.Done():
-		if taken.Load() {
+		if taken.Load() || p.refused.Load() {
 			err = fmt.Errorf("the service has stopped: %w", context.Cause(p.ctx))
 		}
 	}

@@ -49,5 +49,6 @@ func (s *Service) AwaitGuard(ctx context.Context) error {
 	return s.participant.sharding.AwaitGuard(ctx)
 }
 
-// Refusal comes before any use of the store outside a transaction. It is nil until the store has been refused.
-func (s *Service) Refusal() error { return s.participant.refusal() }
+// AwaitVerdict comes before any use of the store outside a transaction. It fails if the store has been refused, and
+// just after a start it waits a little to find out.
+func (s *Service) AwaitVerdict(ctx context.Context) error { return s.participant.awaitVerdict(ctx) }

@@ -1,6 +1,6 @@
 # adopt-1. A store that was refused went on taking ordinary writes
 
-**Fixed.**
+**Fixed, except while the acceptors give no verdict.**
 
 **How it showed.** A service was started on the wrong database, and stopped with `ErrWrongStore`, which only its log said. A joined call got 409, so `Run` made eight tries and reported a conflict, which no alert counts.
 An ordinary request wrote to that database and got 200. That write was lost when the service was pointed back at the right one.
@@ -10,8 +10,15 @@ An ordinary request wrote to that database and got 200. That write was lost when
 **Fix.** From the refusal on, one error is the answer to a joined call, to each statement, commit and `Ping` of the pool, and to an embedded store's `Update`. It matches `ErrWrongStore` and no conflict, so a joined caller gets 503.
 It leaves out the reason, whose generation is for the operator. A service that is closed in the ordinary way leaves its pool working.
 
-**What remains.** Ordinary statements run between `Start` and the acceptors' answer. To hold them back would make every start of the application wait for the cluster. An embedded store that is refused can still be read, so that it can be compared with the right one.
+**In the libraries.** Ordinary statements never reach the agent, which exits. So it leaves a file beside its socket, and a library looks for that before each one. The agent removes it when it is next admitted.
+An event on the socket would miss a program that starts after the exit, and an agent that is refused at its start has greeted nobody. A note in the database would write to what may be another service's store. To refuse whenever the agent is absent would stop ordinary work in each of its outages.
 
-**Tests.** `TestARefusedStoreTakesNoStatement` in both stores with a pool, and `TestARefusedStoreTakesNoUpdate`.
+**Before the verdict.** A program's first statements, such as a migration's, came before the acceptors' answer even in a healthy cluster. In every language they now wait for it, until two seconds after the start. In Go they keep half of their context's time. Java's `connect` already waited, and an embedded store's `Update` already returned only once it was on record.
 
-**Cost.** One atomic read for each statement and call.
+**What no rule can reach.** Take two starts while the acceptors are silent: one on the service's store, and one on a backup of it, whose original went on elsewhere. The process sees the same in both, since only the acceptors know of the later work.
+So it either runs an ordinary statement in both, or in neither. The second makes every application that restarts in an outage stop all its work, which runs today. So statements run once the wait is over, and until a verdict comes. A program that would rather stop can wait for `Trace.Ready`, or for its library to be connected.
+A database that is exchanged under a running service is likewise used until its next check. An embedded store that is refused can still be read, so that it can be compared with the right one.
+
+**Tests.** `TestARefusedStoreTakesNoStatement` and `TestAFirstStatementAwaitsTheVerdict` in both stores with a pool, `TestARefusedStoreTakesNoUpdate`, and `TestARefusedDatabaseTakesNoOrdinaryWriteInAnyLanguage` (`verify/e2e/languages`).
+
+**Cost.** In Go, an atomic read and a test of a channel for each statement. In a library, one `stat` for each ordinary statement. A start in an outage delays ordinary work by two seconds, once.

@@ -76,3 +76,7 @@ func TestOpenPutsTheTriggerBackAfterARestore(t *testing.T) {
 func TestARefusedStoreTakesNoStatement(t *testing.T) {
 	dialect.ARefusedStoreTakesNoStatement(t, mysql.OpenDB)
 }
+
+func TestAFirstStatementAwaitsTheVerdict(t *testing.T) {
+	dialect.AFirstStatementAwaitsTheVerdict(t, mysql.OpenDB)
+}

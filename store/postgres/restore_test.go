@@ -81,3 +81,7 @@ func TestEveryCallThatRestsOnTheTablesNoticesARestore(t *testing.T) {
 func TestARefusedStoreTakesNoStatement(t *testing.T) {
 	dialect.ARefusedStoreTakesNoStatement(t, postgres.OpenDB)
 }
+
+func TestAFirstStatementAwaitsTheVerdict(t *testing.T) {
+	dialect.AFirstStatementAwaitsTheVerdict(t, postgres.OpenDB)
+}

@@ -116,8 +116,12 @@ def handle(part: keelwright.Part) -> str:
     return Script(part).run(part.payload)
 
 
-if services := kw.services():
-    kw.serve(dict.fromkeys(services, handle))
-serving.set()
+def serve() -> None:
+    if services := kw.services():
+        kw.serve(dict.fromkeys(services, handle))
+    serving.set()
+
+
+threading.Thread(target=serve, daemon=True).start()  # so that ordinary requests are taken without an agent too
 if __name__ == "__main__":
     app.run("127.0.0.1", int(sys.argv[1]))

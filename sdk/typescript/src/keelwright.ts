@@ -8,7 +8,8 @@ import { Handle } from "./handle.js";
 import { deliver, type Raw, respond, type Route } from "./join.js";
 import { Link } from "./link.js";
 import type { Pool } from "./pg.js";
-import { checkMayBegin, outside, poolsOfShards, Scope } from "./scope.js";
+import { checkMayBegin, outside, Scope } from "./scope.js";
+import { Store, storesOf } from "./store.js";
 import { type Bytes, decode, encode, type Message, protocolVersion, type Request, type Trace, traceOf } from "./wire.js";
 
 const reconnectPauseMs = 50;
@@ -48,6 +49,7 @@ export type Handler = (part: Part, tx: Handle) => Bytes | void | Promise<Bytes |
 export class Keelwright {
   readonly #options: Options & { socket: string };
   readonly #inProgress = new Set<Promise<unknown>>();
+  readonly #store?: Store;
   #handlers = new Map<string, Handler>();
   #dialled?: Link;
   #ready?: Link;
@@ -67,6 +69,10 @@ export class Keelwright {
       throw new TypeError('the pool must be a Pool of "keelwright/pg", which refuses statements that would miss their transaction');
     }
     this.#options = { ...options, socket };
+    if (options.pool) {
+      this.#store = new Store(socket);
+      storesOf.set(options.pool, [...storesOf.get(options.pool) ?? [], this.#store]);
+    }
     void outside(() => this.#stayConnected());
   }
 
@@ -140,6 +146,7 @@ export class Keelwright {
   /** Takes no more work, gives what is in progress five seconds, and disconnects. */
   async close(): Promise<void> {
     this.#closing = true;
+    this.#store?.close();
     const link = this.#ready;
     this.#ready = undefined;
     const drain = async () => {
@@ -213,7 +220,7 @@ export class Keelwright {
         const { pool } = this.#options;
         const connections = pool && Math.min(pool.options.max, 1 << 20); // which may be Infinity
         link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(pool), connections });
-        if (pool && link.hello.shard) poolsOfShards.add(pool);
+        this.#store?.greeted(Boolean(link.hello.shard));
         if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
         if (!this.#closing) this.#ready = link;
         this.#lost = Infinity;

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -81,6 +82,42 @@ func (d *Dialect) ARefusedStoreTakesNoStatement(t *testing.T, open OpenDB) {
 }
 
 type action = func(context.Context) error
+
+// AFirstStatementAwaitsTheVerdict starts a service on another database than its own, and writes at once.
+// The control is its own database in an outage of the acceptors, where a statement still runs.
+func (d *Dialect) AFirstStatementAwaitsTheVerdict(t *testing.T, open OpenDB) {
+	cluster, own, other := keelwrighttest.New(t), d.AsService().Database(t), d.AsService().Database(t)
+	profile, err := os.ReadFile(cluster.ServiceProfile("vessel"))
+	Check(t, err)
+	startAndWrite := func(dsn, key string, afterwards func()) error {
+		db, _, err := open(t.Context(), dsn, keelwright.WithProfile(profile))
+		Check(t, err)
+		defer db.Close()
+		defer afterwards()
+		ctx, cancel := context.WithTimeout(keelwright.Outside(t.Context()), 2*verdictWait)
+		defer cancel()
+		_, err = db.ExecContext(ctx, `INSERT INTO counts VALUES ('`+key+`', 1)`)
+		return err
+	}
+	Check(t, startAndWrite(own.DSN, "first", func() { cluster.Await("vessel") }))
+
+	began := time.Now()
+	err = startAndWrite(other.DSN, "lost", func() {})
+	if errors.Is(err, keelwright.ErrWrongStore) {
+		other.WantTotal(0)
+	} else if err != nil || time.Since(began) < verdictWait { // a slower verdict is like an outage
+		t.Errorf("a write to the wrong database returned %v, want ErrWrongStore", err)
+	}
+
+	for i := range 3 {
+		cluster.StopAcceptor(i)
+	}
+	Check(t, startAndWrite(own.DSN, "in an outage", func() {}))
+	own.WantTotal(2)
+}
+
+// verdictWait is what the guide to restoring promises.
+const verdictWait = 2 * time.Second
 
 // serveJoined serves some work over HTTP, and returns the function that calls it.
 func serveJoined(t *testing.T, service *keelwright.Service, work action) action {

@@ -100,11 +100,7 @@ func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
 
 // checkPlainCall reads a key of the second shard at the first, by a request with no ticket.
 func (w *world) checkPlainCall(language, key string) {
-	post := func(a action) (int, string) {
-		url, script := w.url(language, "/script"), encode([]action{a})
-		status, reply, _ := send(w.Context(), freshConnections, http.MethodPost, url, script)
-		return status, reply
-	}
+	post := func(a action) (int, string) { return w.plainly(language, a) }
 	if status, _ := post(action{Do: "echo", Text: key}); status != http.StatusOK {
 		w.Errorf("%s answered a plain request that makes no statement with status %d", language, status)
 	}

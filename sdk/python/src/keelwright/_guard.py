@@ -4,53 +4,72 @@ Inside a transaction that is done for every connection in the process, because t
 such as an ORM's own. A connection of the lent pool also refuses code that is not known to be outside.
 """
 
+import asyncio
 import functools
 import inspect
-from typing import TYPE_CHECKING, Any
+import time
+from typing import Any
 from weakref import WeakKeyDictionary
 
 import psycopg
 
-from ._ordinary import outside, refuse_at_shard, refuse_unless_ordinary
+from ._agent import POLL, Agent
+from ._ordinary import as_library, is_library, refuse_at_shard, refuse_unless_ordinary
 from ._scope import Ordinary, refuse_in_transaction
-
-if TYPE_CHECKING:
-    from ._agent import Agent
 
 NO_HANDLE = "this statement has no handle", "take its connection from db.connection(tx) or db.engine(tx)"
 
 taken: WeakKeyDictionary[Any, Ordinary | None] = WeakKeyDictionary()
 """The connections that are out of a lent pool, each with the handler whose handle took it, if any. The pool's own callbacks have the others."""
 
-_borrowers: "WeakKeyDictionary[Any, Agent]" = WeakKeyDictionary()
+_borrowers: WeakKeyDictionary[Any, Agent] = WeakKeyDictionary()
 
 
-def note_taken(kw: "Agent", conn: Any) -> None:
+def note_taken(kw: Agent, conn: Any) -> None:
     """Notes that a connection has come out of the pool that is lent to an agent."""
     taken[conn], _borrowers[conn] = None, kw
 
 
-def _refusing(wait: Any) -> Any:
-    @functools.wraps(wait)
-    def checked(conn: Any, *args: Any, **options: Any) -> Any:
-        if conn in taken:
-            refuse_unless_ordinary(*NO_HANDLE, taken.get(conn))
-            if (kw := _borrowers.get(conn)) and kw._is_shard:
-                refuse_at_shard()
-        else:
-            refuse_in_transaction(*NO_HANDLE)
-        return wait(conn, *args, **options)
+def _borrower(conn: Any) -> Agent | None:
+    """Refuses code that is in the wrong place, and returns the agent to which the connection's pool is lent."""
+    if conn not in taken:
+        refuse_in_transaction(*NO_HANDLE)
+        return None
+    refuse_unless_ordinary(*NO_HANDLE, taken.get(conn))
+    return None if is_library() else _borrowers.get(conn)
 
-    return checked
+
+def _at_store(kw: Agent, exchange: Any) -> Any:
+    """Returns an exchange with the server, unless the store may not be used so."""
+    kw._check_not_refused()
+    if kw._is_shard:
+        refuse_at_shard()
+    return exchange
+
+
+def _refusing(wait: Any) -> Any:
+    def checked(conn: Any, exchange: Any, *args: Any, **options: Any) -> Any:
+        kw = _borrower(conn)
+        while kw and kw._awaits_verdict():
+            time.sleep(POLL)
+        return wait(conn, _at_store(kw, exchange) if kw else exchange, *args, **options)
+
+    async def checked_async(conn: Any, exchange: Any, *args: Any, **options: Any) -> Any:
+        kw = _borrower(conn)
+        while kw and kw._awaits_verdict():
+            await asyncio.sleep(POLL)
+        return await wait(conn, _at_store(kw, exchange) if kw else exchange, *args, **options)
+
+    return functools.wraps(wait)(checked_async if inspect.iscoroutinefunction(wait) else checked)
 
 
 def _allowed(method: Any) -> Any:
     def call(conn: Any) -> None:
-        with outside():
+        with as_library():
             method(conn)
 
     async def call_async(conn: Any) -> None:
-        with outside():
+        with as_library():
             await method(conn)
 
     return functools.wraps(method)(call_async if inspect.iscoroutinefunction(method) else call)

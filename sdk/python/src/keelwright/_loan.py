@@ -25,7 +25,7 @@ from psycopg.waiting import Wait
 from ._either import blocking, settled
 from ._errors import describe
 from ._link import Link, logger
-from ._ordinary import outside
+from ._ordinary import as_library
 from ._wire import Message
 
 LOST = "08006"  # the SQLSTATE for a connection that has failed
@@ -97,7 +97,7 @@ class Loan:
         self._link.send({"op": "ran", "loan": self.number, "error": {"cause": LOST, "reason": describe(error)}})
 
     async def _serve_outside(self) -> None:
-        with outside():  # or the pool's connection would refuse the agent
+        with as_library():  # or the pool's connection would refuse the agent
             await self._serve()
 
     async def _serve(self) -> None:

@@ -42,6 +42,20 @@ def outside() -> Iterator[None]:
         yield
 
 
+_library = Ordinary(outside=True)
+
+
+@contextmanager
+def as_library() -> Iterator[None]:
+    """Is outside, for a loan or a rollback. Neither is an ordinary statement, which the store could be unfit for."""
+    with unscoped(), within(_library):
+        yield
+
+
+def is_library() -> bool:
+    return _ordinary.get() is _library
+
+
 def tries_of_request() -> set[Scope]:
     """Returns the tries that the calling code's request is in the middle of."""
     request = _ordinary.get()

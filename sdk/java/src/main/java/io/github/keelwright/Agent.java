@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class Agent {
   volatile boolean isShard;
 
   private final Path socket;
+  private final Path refusal; // which the agent leaves if the acceptors refuse its database
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final Thread connector = Keelwright.daemon("connector", this::stayConnected);
 
@@ -45,6 +47,7 @@ final class Agent {
 
   private Agent(Path socket) {
     this.socket = socket;
+    this.refusal = Path.of(socket + ".refused");
   }
 
   static Agent connect(Path socket, Duration wait) throws IOException {
@@ -167,6 +170,14 @@ final class Agent {
         KeelwrightException.log("the handler of " + request.service(), failure);
       }
     });
+  }
+
+  /** Comes before an ordinary statement. At a refused store a write would be lost, and a read could deny a commit. */
+  void checkNotRefused() throws SQLException {
+    if (refusal.toFile().exists()) {
+      throw GuardedConnection.refuse(null, "this is not the service's store, so its agent has stopped, "
+          + "and nothing was done: the agent's log says how to go on, and " + refusal + " stays until then");
+    }
   }
 
   List<String> services() {

@@ -65,8 +65,9 @@ final class JoiningDataSource implements DataSource {
   public Connection getConnection() throws SQLException {
     Scope scope = GuardedConnection.scopeOrOutside();
     if (scope == null) {
+      agent.checkNotRefused();
       checkNotRequestAtShard();
-      return new OutsideConnection(plain.getConnection()).wrapper;
+      return new OutsideConnection(agent, plain.getConnection()).wrapper;
     } else if (scope.agent != agent) {
       throw GuardedConnection.refuse(scope, "this data source is of another Keelwright than the current transaction");
     }
@@ -78,8 +79,9 @@ final class JoiningDataSource implements DataSource {
     if (GuardedConnection.scopeOrOutside() != null) {
       throw GuardedConnection.refuse(null, "a Keelwright transaction has one connection, as the pool's own user: use SET LOCAL ROLE");
     }
+    agent.checkNotRefused();
     checkNotRequestAtShard();
-    return new OutsideConnection(plain.getConnection(user, password)).wrapper;
+    return new OutsideConnection(agent, plain.getConnection(user, password)).wrapper;
   }
 
   /** A request with no ticket has no key, so its rows may be another shard's. */

@@ -9,8 +9,11 @@ import java.sql.SQLException;
  * would use one inside if a transactional method called {@code run}, since it binds its connection to the thread.
  */
 final class OutsideConnection extends GuardedConnection {
-  OutsideConnection(Connection target) {
+  private final Agent agent;
+
+  OutsideConnection(Agent agent, Connection target) {
     super(target);
+    this.agent = agent;
   }
 
   @Override
@@ -18,6 +21,9 @@ final class OutsideConnection extends GuardedConnection {
     if (!isPassive(method) && scopeOrOutside() != null) {
       throw refuse(null, "this connection was opened before the Keelwright transaction, so its statements would not be part of it: "
           + "begin the database transaction inside run or Scope.join, and not around it");
+    }
+    if (!isPassive(method) && !method.getName().equals("rollback")) {
+      agent.checkNotRefused();
     }
     return forward(target, method, args);
   }
