@@ -14,8 +14,11 @@ Only a line in the guide had guarded it.
 **What we considered.** To refuse the request itself would stop health checks and metrics. To refuse it only in a handler that may join would miss the routes that only read, which are the ones that matter.
 
 **The limit.** A handler that has a key can still read another slot's rows, since no trigger sees a read.
-The TypeScript and Python libraries start without their agent, and refuse only from its first answer on.
+
+**Without an agent.** The TypeScript and Python libraries can start without theirs, and at first refused only from its first answer on. Until that answer they now ask the database whether it has the guard's function, which every shard has before a slot moves.
+To refuse every request until then would stop a service without shards that starts in an outage. A file from the agent would be missing on a new machine.
+The question needs no privilege, and covers every schema, since a pool's search path need not show its tables. So a service that shares its database with a shard is refused too, until its own agent has answered.
 
 **Tests.** `TestAShardsDatabaseAnswersNoRequestThatHasNoKey` (`verify/e2e/shards`) and `TestEveryLanguageCanBeAShardAndCallOne` (`verify/e2e/languages`).
 
-**Cost.** No statement or message.
+**Cost.** No statement or message once the agent has answered. Before that, one query for each checkout, or in Python each local transaction.

@@ -5,12 +5,15 @@ import { refusal, running } from "./scope.js";
 /** How long after a start ordinary statements wait for the agent. It is bounded, since they must run in an outage. */
 const verdictWaitMs = 2_000;
 
+/** Stands in for an agent that has yet to answer. No slot moves from or to a database before it has this function. */
+export const findGuard = "SELECT FROM pg_catalog.pg_proc WHERE proname = 'keelwright_slot_guard'";
+
 /** What an agent has said of the database whose pool it borrows. */
 export class Store {
   /** Is pending until the agent's first answer, by when the acceptors have admitted the store, or for a short wait. */
   verdict?: Promise<void>;
   readonly #refusal: string; // a file, which the agent leaves if they refuse it
-  #isShard = false;
+  #isShard?: boolean; // once the agent has answered
   #answered = (): void => {};
 
   constructor(socket: string) {
@@ -43,9 +46,14 @@ export class Store {
       `the agent's log says how to go on, and ${this.#refusal} stays until then`);
   }
 
+  /** Whether the calling code must first find out by `findGuard` if this is a shard. */
+  get isUnknown(): boolean {
+    return this.#isShard === undefined && running.getStore() !== "outside";
+  }
+
   /** Returns the error for a request with no ticket at a shard. It has no key, so its rows may be another shard's. */
-  refusalAtShard(): Error | undefined {
-    if (!this.#isShard || running.getStore() === "outside") return;
+  refusalAtShard(hasGuard = false): Error | undefined {
+    if (!(this.#isShard ?? hasGuard) || running.getStore() === "outside") return;
     return refusal([], "this database is one shard of its service, and this request has no key to show that its rows " +
       "are here, so nothing was done: have the caller make it inside run, with by(); for a local table, or this " +
       "shard's rows alone, use outside()");

@@ -96,6 +96,12 @@ func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
 			t.Errorf("%s has the rows %q, and should have %q", name, got, want)
 		}
 	}
+
+	w.kill(w.named("%s's agent", languages[1:]...)...)
+	w.restartAlone() // so no agent says that they are shards
+	for _, language := range languages[1:] {
+		w.checkPlainCall(language, keys[1])
+	}
 }
 
 // checkPlainCall reads a key of the second shard at the first, by a request with no ticket.

@@ -8,13 +8,16 @@ import asyncio
 import functools
 import inspect
 import time
+from collections.abc import Generator
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import psycopg
+from psycopg.pq import TransactionStatus
 
 from ._agent import POLL, Agent
-from ._ordinary import as_library, is_library, refuse_at_shard, refuse_unless_ordinary
+from ._loan import run_sql
+from ._ordinary import as_library, is_library, is_outside, refuse_at_shard, refuse_unless_ordinary
 from ._scope import Ordinary, refuse_in_transaction
 
 NO_HANDLE = "this statement has no handle", "take its connection from db.connection(tx) or db.engine(tx)"
@@ -39,12 +42,28 @@ def _borrower(conn: Any) -> Agent | None:
     return None if is_library() else _borrowers.get(conn)
 
 
-def _at_store(kw: Agent, exchange: Any) -> Any:
+def _at_store(kw: Agent, conn: Any, exchange: Any) -> Any:
     """Returns an exchange with the server, unless the store may not be used so."""
     kw._check_not_refused()
     if kw._is_shard:
         refuse_at_shard()
+    elif kw._is_shard is None and not is_outside() and _is_idle(conn):  # as it is for a checkout's first exchange
+        return _unless_guarded(conn, exchange)
     return exchange
+
+
+def _is_idle(conn: Any) -> bool:
+    return conn.pgconn.transaction_status == TransactionStatus.IDLE and not conn.pgconn.pipeline_status
+
+
+def _unless_guarded(conn: Any, exchange: Any) -> Generator[Any, Any, Any]:
+    """Stands in for an agent that has yet to answer. No slot moves from or to a database without this function."""
+    error, found = yield from run_sql(conn, "SELECT 1 FROM pg_catalog.pg_proc WHERE proname = 'keelwright_slot_guard'")
+    if error:
+        raise error
+    if found:
+        refuse_at_shard()
+    return (yield from exchange)
 
 
 def _refusing(wait: Any) -> Any:
@@ -52,13 +71,13 @@ def _refusing(wait: Any) -> Any:
         kw = _borrower(conn)
         while kw and kw._awaits_verdict():
             time.sleep(POLL)
-        return wait(conn, _at_store(kw, exchange) if kw else exchange, *args, **options)
+        return wait(conn, _at_store(kw, conn, exchange) if kw else exchange, *args, **options)
 
     async def checked_async(conn: Any, exchange: Any, *args: Any, **options: Any) -> Any:
         kw = _borrower(conn)
         while kw and kw._awaits_verdict():
             await asyncio.sleep(POLL)
-        return await wait(conn, _at_store(kw, exchange) if kw else exchange, *args, **options)
+        return await wait(conn, _at_store(kw, conn, exchange) if kw else exchange, *args, **options)
 
     return functools.wraps(wait)(checked_async if inspect.iscoroutinefunction(wait) else checked)
 

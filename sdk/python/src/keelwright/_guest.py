@@ -21,7 +21,7 @@ from ._cursor import cursor_for
 from ._either import blocking, blocking_context, entered, settled
 from ._errors import EndedError, UsageError, error_of
 from ._loan import LOST, STATES, Loan
-from ._ordinary import outside
+from ._ordinary import as_library
 from ._scope import Scope
 from ._wire import Message
 
@@ -292,7 +292,7 @@ class Guest:
         try:
             for handler in handlers:
                 self.real.add_notice_handler(handler)
-            with outside():  # or psycopg would refuse it, as it does any other use of a real connection
+            with as_library():  # or psycopg would refuse it, as it does any other use of a real connection
                 await settled(run())
         except Exception as error:
             return error

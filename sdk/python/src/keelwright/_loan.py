@@ -57,7 +57,7 @@ class Loan:
         event = event or {"event": "return", "broken": True}
         self._asked_pid = event.get("askPid", False)
         if event["event"] == "sql" and self.conn:
-            return self._advance(self._exchange(event["text"]))
+            return self._advance(run_sql(self.conn, event["text"]))
         if event["event"] == "return":
             self.over = True
             if event.get("broken"):
@@ -114,7 +114,7 @@ class Loan:
                 self.conn = conn
                 while (event := await settled(self._events.get()))["event"] == "sql":  # only the first comes here
                     if not self.over:
-                        self.ran(*await settled(conn.wait(self._exchange(event["text"]))))
+                        self.ran(*await settled(conn.wait(run_sql(self.conn, event["text"]))))
         except BaseException as error:
             if not self.over:
                 self._abandon(error)
@@ -157,27 +157,6 @@ class Loan:
         except Exception as error:  # it is not the server's, so nobody knows what that has done
             self._abandon(error)
 
-    def _exchange(self, statements: str) -> _Exchange:
-        """Runs the agent's SQL. It uses libpq itself, since the application may have cursors and loaders of its own."""
-        pgconn, encoding = self.conn.pgconn, self.conn.info.encoding
-        pgconn.send_query(statements.encode(encoding))
-        while pgconn.flush():
-            yield Wait.RW
-            pgconn.consume_input()
-        error, values = None, list[str]()
-        while True:
-            while pgconn.is_busy():
-                yield Wait.R
-                pgconn.consume_input()
-            if (result := pgconn.get_result()) is None:
-                return error, values
-            if result.status == ExecStatus.FATAL_ERROR:
-                error = psycopg.errors.error_from_result(result, encoding)
-                if not error.sqlstate:
-                    raise error
-            cells = (result.get_value(row, column) for row in range(result.ntuples) for column in range(result.nfields))
-            values += (bytes(cell or b"").decode(encoding, "replace") for cell in cells)
-
     def ran(self, error: Exception | None, strings: list[str] | None = None) -> bool:
         """Tells the agent what the server made of a statement, and returns whether that was a success. An error of the driver's own is none of its business."""
         state = None if self.over else STATES.get(self.conn.pgconn.transaction_status)
@@ -194,3 +173,28 @@ async def _set_autocommit(conn: Any, value: bool) -> None:
         await conn.set_autocommit(value)
     else:
         conn.autocommit = value
+
+
+def run_sql(conn: Any, statements: str) -> _Exchange:
+    """Runs the agent's SQL, or the library's.
+
+    It uses libpq itself, since the application may have cursors and loaders of its own.
+    """
+    pgconn, encoding = conn.pgconn, conn.info.encoding
+    pgconn.send_query(statements.encode(encoding))
+    while pgconn.flush():
+        yield Wait.RW
+        pgconn.consume_input()
+    error, values = None, list[str]()
+    while True:
+        while pgconn.is_busy():
+            yield Wait.R
+            pgconn.consume_input()
+        if (result := pgconn.get_result()) is None:
+            return error, values
+        if result.status == ExecStatus.FATAL_ERROR:
+            error = psycopg.errors.error_from_result(result, encoding)
+            if not error.sqlstate:
+                raise error
+        cells = (result.get_value(row, column) for row in range(result.ntuples) for column in range(result.nfields))
+        values += (bytes(cell or b"").decode(encoding, "replace") for cell in cells)

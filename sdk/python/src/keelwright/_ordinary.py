@@ -56,6 +56,11 @@ def is_library() -> bool:
     return _ordinary.get() is _library
 
 
+def is_outside() -> bool:
+    caller = _ordinary.get()
+    return caller is not None and caller.outside
+
+
 def tries_of_request() -> set[Scope]:
     """Returns the tries that the calling code's request is in the middle of."""
     request = _ordinary.get()
@@ -117,8 +122,7 @@ def refuse_unless_ordinary(what: str, remedy: str, handler: Ordinary | None = No
 
 def refuse_at_shard() -> None:
     """Refuses a statement of a request with no ticket. It has no key, so its rows may be another shard's."""
-    caller = _ordinary.get()
-    if not (caller and caller.outside):
+    if not is_outside():
         raise UsageError(
             "this database is one shard of its service, and this request has no key to show that its rows are here, "
             "so nothing was done: have the caller make it inside run, with by(); "
