@@ -13,3 +13,6 @@ func EventTag(service string) string {
 	sum := sha256.Sum256([]byte(Service(service)))
 	return base32.StdEncoding.EncodeToString(sum[:])[:EventTagLength]
 }
+
+// SlotPrefix is followed by a slot's two bytes in the key of its record in a SQL store.
+const SlotPrefix = "keelwright: the record of slot"

@@ -14,4 +14,8 @@ An event with no key has no order, and passes. So does one whose id has the tag 
 **Test.** `TestAKeysEventsKeepTheirOrderWhicheverSlotsAddThem` (`verify/e2e/shards`), in each SQL store.
 
 **Cost.** A split service must key its events by the shard key, even if another key was in order, such as an invoice's number. An event with a key costs a hash and a locking read of its slot's record, inside its own statement. A service without shards has no trigger.
-If the outbox's table is first made at a shard that already has slots, its trigger follows within about two seconds, as for any new table.
+
+**A table that is made after the split.** Its trigger follows within about two seconds, as for any new table, and `Open` used to return at once. An outbox's first `Open` now waits for the trigger, and fails after 15 seconds. It asks the database, so the rule holds for any pool, and for a table that a migration made.
+Only the first waits, which is known by the absence of leases, so no restart or upgrade depends on it. To have each shard make the table would give it the wrong owner, in services that may never want it.
+A program that inserts events by its own SQL before any `Open`, or in MySQL opens as a user who can see no triggers, still has those two seconds ([shard-2104](shard-2104-a-later-table-has-no-guard.md)).
+`TestAnOutboxThatIsNewAtAShardTakesNoOtherShardsEvent` shows the wait.

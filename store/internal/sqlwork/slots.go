@@ -21,7 +21,7 @@ import (
 )
 
 // SlotPrefix is followed by a slot's two bytes in the key of its record.
-const SlotPrefix = "keelwright: the record of slot"
+const SlotPrefix = shard.SlotPrefix
 
 // A shard keeps each slot's record in keelwright_claim, under a key that no hash will be, and with a stamp that never expires.
 func slotKey(slot shard.Slot) []byte {

@@ -90,3 +90,26 @@ func TestAKeysEventsKeepTheirOrderWhicheverSlotsAddThem(t *testing.T) {
 		}
 	})
 }
+
+// Neither shard has an outbox until slots have moved. The first is given one by a migration, and the second by Open.
+func TestAnOutboxThatIsNewAtAShardTakesNoOtherShardsEvent(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b, ctx := newBank(t, onServer(kind)).split(2), t.Context()
+		b.moveOnce()
+		schema := outbox.MariaDBSchema
+		if kind == localdb.Postgres {
+			schema = outbox.PostgresSchema
+		}
+		for statement := range strings.SplitSeq(schema, ";") {
+			must(b.branches[0].(sqlBranch).db.Exec(statement))
+		}
+		keys := []string{customerAt(1), customerAt(shard.Slots)}
+		for n, own := range keys {
+			db := b.branches[n].(sqlBranch).db
+			events := must(outbox.OpenAs(ctx, db, service))
+			err := events.Add(ctx, db, outbox.Event{Topic: "deposits", Key: keys[1-n]})
+			b.wantError(err, "the key of this event is not served at this shard")
+			check(events.Add(ctx, db, outbox.Event{Topic: "deposits", Key: own}))
+		}
+	})
+}
