@@ -18,6 +18,9 @@ The hook's `serialize` span returns the query that Prisma later sends, and both 
 So a query that is made in a transaction gets a getter there. If it is read in a context that knows nothing of that transaction, the transaction fails.
 A batch of writes is its maker's alone, so the getter also throws, and nothing is sent. A merged lookup is other callers' too, so it goes on.
 
+A tracer that is turned off deletes the hook from the global object. To take it again as each transaction began left the rest of a running one unguarded, and a property that cannot be deleted would make the tracer throw.
+So the library's hook is on the global object's prototype, and shows again as soon as the tracer's is gone.
+
 A handler's own client always sends in that handler's context, and nothing is delayed. Outside a transaction a query is not touched.
 
 ## Evidence
@@ -29,5 +32,5 @@ The application's tracer is wrapped, whether it is installed before or after the
 
 ## What is left
 
-It rests on how Prisma 7.10 reads a query, which is not a documented interface. The tests fail if that changes. A tracer that is turned off deletes the hook, and the library takes it again only as the next transaction's code begins.
+It rests on how Prisma 7.10 reads a query, which is not a documented interface. The tests fail if that changes.
 A DataLoader of the application's own has no such hook: see [lost-context](lost-context.md#what-is-left).

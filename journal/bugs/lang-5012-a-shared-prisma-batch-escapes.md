@@ -9,6 +9,6 @@
 **The attempt that failed.** `97017d7a` held a transaction's operations back in Prisma 7's hook for tracing, so that each began a turn of the event loop and the pool saw its context. That refused the batch, unless a query extension waited.
 But Prisma then read the arguments a turn late, and correct programs committed other rows than they had given ([lang-5101](lang-5101-prismas-arguments-were-read-late.md)). The hook is not given the arguments, so it was undone.
 
-**Fix.** The same hook is given each query as it is made. One that a transaction made now refuses to be sent in any other context. A handler's own client may still use `$transaction([…])`. [The decision](../prisma-batches.md) has the other options.
+**Fix.** The same hook is given each query as it is made. One that a transaction made now refuses to be sent in any other context. That holds even if tracing is turned off in mid-transaction. A handler's own client may still use `$transaction([…])`. [The decision](../prisma-batches.md) has the other options.
 
 **Tests.** `sdk/typescript/tests/prisma.test.mts`, with controls for a batch by itself and for a handler's own client.

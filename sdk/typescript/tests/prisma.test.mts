@@ -116,6 +116,17 @@ test("the application's own tracing of Prisma works, and the refusal outlasts it
   assert.deepEqual([spans.size, await stored()], [0, {}]);
 });
 
+test("the refusal outlasts tracing that is turned off in the middle of a transaction", async (t) => {
+  const [globals, hook] = [globalThis as Record<string, unknown>, "V7_PRISMA_INSTRUMENTATION"];
+  globals[hook] = {};
+  const outcome = await beside(t, (prisma) => {
+    delete globals[hook];
+    return works.batch(prisma);
+  });
+  assert.deepEqual(await stored(), {});
+  assert.match(outcome, /the handler's tx.db/);
+});
+
 test("Prisma's arguments are read when an operation begins", async () => {
   await kw.run(async (tx) => {
     const prisma = new PrismaClient({ adapter: new PrismaPg(tx.db) });
