@@ -138,7 +138,7 @@ func (p *planner) build(dir string, compiled *job, flags ...string) *job {
 	name := strings.Join(append([]string{"build " + dir}, flags...), " ")
 	program := filepath.Join(p.programs, dir, strings.Join(flags, ""), filepath.Base(absolute(dir))+".test")
 	return p.add(job{
-		name: name, class: background, needs: []*job{compiled}, expected: usage{wall: 1},
+		name: name, needs: []*job{compiled}, expected: usage{wall: 3, cpu: 3},
 		command: slices.Concat([]string{"go", "test", "-vet=off", "-c"}, flags, []string{"-o", program, "./" + dir}),
 	})
 }
@@ -206,7 +206,7 @@ func (p *planner) audit(tools []*job) error {
 		return fmt.Errorf("listing the audit's sample: %w", err)
 	}
 	built := p.add(job{
-		name: "build the audit", class: background, needs: tools,
+		name: "build the audit", needs: tools,
 		command: []string{"go", "build", "-o", p.programs + "/", "./verify/audit", "./cmd/keelwright"},
 	})
 	for scenario := range strings.FieldsSeq(string(sample)) {
