@@ -120,7 +120,7 @@ func (p *planner) goTests(compiled, compiledForRace, helm *job, tools []*job) er
 		s := suite{name: dir, dir: dir, program: p.build(dir, compiledForRace, "-race"), needs: tools}
 		switch dir {
 		case "verify/lab": // its runs keep to a timetable of a few seconds on the real disk
-			s.class = quiet
+			s.class, s.cores = quiet, float64(p.cores)
 		case "cmd/keelwright":
 			s.needs = append(slices.Clone(tools), helm)
 		}
@@ -133,9 +133,12 @@ func (p *planner) goTests(compiled, compiledForRace, helm *job, tools []*job) er
 	return nil
 }
 
+// buildPrefix begins the names of those jobs, which are too many and too brief to record.
+const buildPrefix = "build the tests of "
+
 // build adds a job that compiles a package's tests. Its last argument but one is the program.
 func (p *planner) build(dir string, compiled *job, flags ...string) *job {
-	name := strings.Join(append([]string{"build " + dir}, flags...), " ")
+	name := strings.Join(append([]string{buildPrefix + dir}, flags...), " ")
 	program := filepath.Join(p.programs, dir, strings.Join(flags, ""), filepath.Base(absolute(dir))+".test")
 	return p.add(job{
 		name: name, needs: []*job{compiled}, expected: usage{wall: 3, cpu: 3},
@@ -146,6 +149,7 @@ func (p *planner) build(dir string, compiled *job, flags ...string) *job {
 // A suite is some of a package's tests, and how to run them.
 type suite struct {
 	name, dir string
+	cores     float64 // the least for each slice
 	class     class
 	program   *job
 	onMySQL   bool
@@ -158,7 +162,7 @@ func (p *planner) crowdedAndQuiet(s suite, tests []string) {
 	alone := without(tests, crowded)
 	p.suite(s, crowded, alone)
 	if len(alone) > 0 {
-		s.name, s.class, s.named = s.name+" by itself", quiet, true
+		s.name, s.class, s.named, s.cores = s.name+" by itself", quiet, true, float64(p.cores)/4
 		p.suite(s, alone, nil)
 	}
 }
@@ -186,7 +190,7 @@ func (p *planner) suite(s suite, tests, elsewhere []string) {
 			command = slices.Concat([]string{absolute("scripts/job"), "if_mysql", s.dir}, command, []string{"-mysql"})
 		}
 		p.add(job{
-			name: name, suite: s.name, dir: s.dir, class: s.class, expected: slice.usage,
+			name: name, suite: s.name, dir: s.dir, class: s.class, expected: slice.usage, cores: s.cores,
 			command: command, needs: append([]*job{s.program}, s.needs...),
 		})
 	}

@@ -53,11 +53,15 @@ func (t times) write(path string) error {
 // so that the usages of any tests add up to that of a job which runs them.
 func (t times) update(jobs []*job) {
 	for _, j := range jobs {
-		if j.state != passed {
+		if j.state != passed || j.suite == "" && strings.HasPrefix(j.name, buildPrefix) {
 			continue
 		}
+		used := usage{j.wall.Seconds(), j.cpu.Seconds()}
+		if j.class == background { // the rest of its time was spent waiting for other jobs
+			used.wall = min(used.wall, used.cpu)
+		}
 		if j.suite == "" {
-			t[j.name] = usage{j.wall.Seconds(), j.cpu.Seconds()}
+			t[j.name] = used
 			continue
 		}
 		tests, total := durations(j.output), 0.0
@@ -66,7 +70,7 @@ func (t times) update(jobs []*job) {
 		}
 		for test, seconds := range tests {
 			share := seconds / max(total, briefest)
-			t[testKey(j.suite, test)] = usage{share * j.wall.Seconds(), share * j.cpu.Seconds()}
+			t[testKey(j.suite, test)] = usage{share * used.wall, share * used.cpu}
 		}
 	}
 }
