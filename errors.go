@@ -44,7 +44,7 @@ type UnknownError = api.UnknownError
 //   - [ErrLost], if each of the Services has none of the changes. Make them again in those services alone.
 //   - [ErrCannotTell], if one of them may or may not have them. With [ErrExpired] too, its record may have expired.
 //   - [ErrExpired] alone, if they have applied their parts, and only a result is gone.
-//   - nothing, if this client may not have the answer, as when a result is another's. Its text says what to change.
+//   - nothing, if a result belongs to a client of another name. Its text says what to change.
 //
 // It comes with the rest of the [Result], and matches none of [ErrAborted], [ErrRefused] and [ErrInvalid]. It matches
 // [ErrUnknown] only if the call had a [Key].

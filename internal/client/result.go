@@ -108,7 +108,7 @@ func (c *Client) unapplied(ctx context.Context, r api.Result, got Answers, owed 
 		return &api.UnappliedError{ID: r.ID, Services: got.NoResult, Err: api.ErrExpired}
 	case len(got.Silent) == 0:
 		return nil
-	case got.Err == nil && got.Failure.Cause == protocol.Invalid: // this client may not ask, which casts no doubt
+	case got.Err == nil && steps.WithholdsResult(got.Failure): // which casts no doubt on the changes
 		return &api.UnappliedError{ID: r.ID, Services: got.Silent, Err: textOf(got.Failure)}
 	case got.Err == nil && got.Failure.Cause == protocol.Stale:
 		got.Err = fmt.Errorf("%w: %s", api.ErrExpired, got.Failure.Reason)

@@ -45,5 +45,5 @@ func (h *Host) readResult(q *steps.Query) (steps.Reply, error) {
 	})
 }
 
-var errAnothersResult = errors.New("the result belongs to a client of another name: " +
+var errAnothersResult = errors.New(steps.AnothersResult + ": " +
 	"use a credential of that client's name, or start the service with WithSharedKeys")

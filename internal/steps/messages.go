@@ -102,3 +102,11 @@ const NoRecord = "its store has no record of the part"
 func LacksReceipt(why *protocol.Why) bool {
 	return why != nil && why.Cause == protocol.Failed && strings.HasPrefix(why.Reason, NoRecord)
 }
+
+// AnothersResult begins the reason for which a service keeps a result from a client.
+const AnothersResult = "the result belongs to a client of another name"
+
+// WithholdsResult reports whether a service has its part's result, and will not give it to this client.
+func WithholdsResult(why *protocol.Why) bool {
+	return why != nil && why.Cause == protocol.Invalid && strings.HasPrefix(why.Reason, AnothersResult)
+}

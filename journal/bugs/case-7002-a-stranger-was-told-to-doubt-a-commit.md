@@ -7,5 +7,6 @@
 **Cause.** Every refusal that was not a proven loss counted as a doubt, even one that only said that this client may not ask.
 
 **Fix.** That refusal is an `UnappliedError` which matches neither `ErrLost` nor `ErrCannotTell`. It also saves the client a round of questions.
+The first fix did so for every invalid question, but a service that cannot be asked at all has confirmed nothing, so that is still `ErrCannotTell`.
 
 **Tests.** `TestOnlyItsOwnClientFetchesAResultByItsID` and `TestAResultThatOutlastsItsReceiptIsStillItsClients`.
