@@ -225,6 +225,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 ## Minutes of audits and reviews
 
 - [audit-findings](audit-findings.md): What the audit has found, and its runs.
+- [the-sample-and-the-new-rules](the-sample-and-the-new-rules.md): The audit's sample met the new rules for restarts, names and failing stores.
 - [testers](testers.md): What independent testers found on real processes.
 - [search-of-the-core-since-3970b333](search-of-the-core-since-3970b333.md): What was tried against vouching, names, the upgrade, failing stores and credentials.
 - [features-together](features-together.md): The changes since `3970b333`, each used beside the others.
