@@ -902,6 +902,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [check-5001](check-5001-the-labs-stores-had-one-identity.md) | An acceptor's restart swamped services whose stores have one identity | fixed |
 | [lang-5101](lang-5101-prismas-arguments-were-read-late.md) | Prisma's arguments were read a turn late | fixed |
 | [record-5201](record-5201-a-step-took-a-lone-new-disks-word.md) | `Run` called a service invalid while only a new disk served | partly open |
+| [record-7001](record-7001-a-slow-mysql-keeps-locks.md) | While an odd group's acceptor is away, a MySQL with slow commits keeps locks for eight seconds | open |
 | [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | fixed |
 | [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | fixed |
 | [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | fixed |
