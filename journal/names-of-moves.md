@@ -35,8 +35,22 @@ A slot moved back to a stranded shard before any repair, which replaced the only
 
 The tests run the first. `go test ./verify/model/shards -run Whatever -restores 5` runs the second.
 
+## Moves that left no link
+
+A heir that passed a slot on under `3970b333` has no record of how it got it, so at first its time was believed. With `Unlinked`, the model has that release make the first moves, and it found `Await` confirming a lost part in eight steps.
+
+| whose unlinked record is doubted | result |
+| --- | --- |
+| Nobody's | Wrong, within 29,048 states. |
+| Everybody's | Not built. A service that grew from two shards to three has such slots, so a healthy one would have `Await` fail after the upgrade. |
+| If the giver or the heir was ever restored | Right in 265,409 states, but any restore of the first shard would name a loss. |
+| **If the heir was ever restored** | Chosen. Right in 170,050 states. With four restores and no regard for the times at all, it is right in 1,276,614. |
+
+A table already says how often its shard was restored, so no format changes. The model does not run the repairs of `3970b333`. If one of those has replaced the only record of a lost move, nothing can find it.
+
 ## The cost
 
 - A record that has moved takes 53 bytes for 44. Work still reads one record, and sends nothing more.
 - One link reaches back one move. A shard that is restored across two later moves of a slot makes the repair name a loss that there may not be. So does a slot that returns to a former owner and moves on again, which the command plans only after restores.
+- A restored shard that passed a slot on under `3970b333` makes a repair name a loss once, though there may be none.
 - `3970b333` cannot read a record with a link, so a service's replicas must all be upgraded before its next move or repair. Until then its records are written as they were.

@@ -12,7 +12,9 @@ import "slices"
 func (e Entry) follows(given Entry) bool {
 	is := func(got uint64) bool { return sameName(got, given.Generation) && !Later(given.Generation, got) }
 	unlinked := e.Previous == 0 && given.Previous == 0 // as earlier releases left them, with times for names
-	if unlinked && Later(e.Generation, given.Generation) && (e.Owner != given.Owner || wasEmptied(e.Generation)) {
+	replaced := Later(e.Generation, given.Generation) && (e.Owner != given.Owner || wasEmptied(e.Generation))
+	// Only a restore can have taken a move from its heir. After one no time shows which move it had, so none counts.
+	if unlinked && replaced && !e.Restored {
 		return e.Generation&nameBits >= given.Generation&nameBits
 	}
 	return is(e.Generation) || is(e.Previous)

@@ -56,7 +56,8 @@ func TestTheFormatsBeforeLinksAreStillReadAndWritten(t *testing.T) {
 		t.Errorf("the record is read as %+v, and written as %x", r, r.Encode())
 	}
 	got := must(DecodeTable(bytesOf(table)))
-	if got.Linked || got.Entries[Slots] != (Self{Tenure: 4}).Entry(r) || !bytes.Equal(got.Encode(), bytesOf(table)) {
+	want := Self{Tenure: 4, Restores: 1}.Entry(r)
+	if got.Linked || got.Entries[Slots] != want || !bytes.Equal(got.Encode(), bytesOf(table)) {
 		t.Errorf("the table ends with %+v, and is written as %x", got.Entries[Slots], got.Encode())
 	}
 	order := Order{Head: Head{Op: Give, Range: Range{1, 1}}}.Encode()
@@ -77,7 +78,7 @@ func roundTrips[T interface{ Encode() []byte }](t *testing.T, b []byte, decode f
 
 func FuzzWhatIsDecodedCanBeEncodedAgain(f *testing.F) {
 	table := &Table{Tenure: 2, Linked: true}
-	table.Entries[7] = Entry{Closed, true, 3, 4, 5, Link{6, true}}
+	table.Entries[7] = Entry{Closed, true, 3, 4, 5, Link{6, true}, false}
 	for _, b := range [][]byte{
 		table.Encode(), Record{Drained, 1, 2, 3, 4, 5, 6, Link{7, true}}.Encode(), Record{Phase: Open}.Encode(),
 		Order{Head{Op: Give, Range: Range{1, 9}}, []byte("x")}.Encode(),

@@ -14,11 +14,13 @@ type Entry struct {
 	Generation uint64
 	Move       uint64 // while the slot is closed, or if it is [Emptied]
 	Link
+	Restored bool // the shard has been, at some time. A table says so once, in its Restores
 }
 
 // Entry describes a record.
 func (s Self) Entry(r Record) Entry {
 	e := Entry{Phase: r.Phase, Doubt: s.Doubts(r), Owner: r.Owner, Generation: r.Generation, Link: r.Link}
+	e.Restored = s.Restores > 0
 	if r.Phase > Open || r.Move == Emptied {
 		e.Move = r.Move
 	}
@@ -84,7 +86,7 @@ func DecodeTable(b []byte) (*Table, error) {
 	slot := Slot(1)
 	for i, r := range runs {
 		for ; slot <= r.Last; slot++ {
-			t.Entries[slot] = Entry{r.Phase, r.Doubt, r.Owner, r.Generation, r.Move, links[i]}
+			t.Entries[slot] = Entry{r.Phase, r.Doubt, r.Owner, r.Generation, r.Move, links[i], t.Restores > 0}
 		}
 	}
 	return t, nil

@@ -16,6 +16,9 @@ var shardBugs = []bug{
 	{"any-name-will-do", "A move counts though its two ends name it differently.", []edit{
 		{shard, "return sameName(got, given.Generation) && !Later(", "return !Later("},
 	}},
+	{"restored-heirs-time-trusted", "A restored shard's unlinked move counts because its time is later.", []edit{
+		{shard, "unlinked && replaced && !e.Restored", "unlinked && replaced"},
+	}},
 	{"abandoned-count-wins", "A repair trusts the highest count, though its owner lacks a move that has a lower one.", []edit{
 		{shard, "latest.Generation++", "_ = latest"},
 	}},

@@ -58,3 +58,12 @@ func TestAMoveThatOneEndHasLostIsSeenWhateverPastTheShardsComeFrom(t *testing.T)
 		}
 	}
 }
+
+func TestALostMoveIsSeenThoughItLeftNoLink(t *testing.T) {
+	for _, unlinked := range []int{2, 4} {
+		r := Pasts{Moves: 4, Restores: *restoresFlag, Unlinked: unlinked}.Explore()
+		if t.Logf("%d states with %d unlinked", r.States, unlinked); r.Violation != "" {
+			t.Errorf("%s:\n%s", r.Violation, strings.Join(r.Trace, "\n"))
+		}
+	}
+}

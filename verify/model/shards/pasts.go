@@ -12,6 +12,7 @@ import (
 // repair.
 type Pasts struct {
 	Moves, Restores int // at most 4 moves
+	Unlinked        int // so many of the first moves are made by 3970b333, with a clock that may be wrong
 
 	SameNames        bool // 7: a move that is made again has the same name, as by a clock that has stopped
 	MoveBeforeRepair bool // 7: a slot moves though the ends of an earlier move disagree
@@ -30,12 +31,13 @@ type past struct {
 	backups         [pastShards][4]holding // each as it was before a move
 	sources         [4]uint8
 	moves, restores uint8
+	restored        [pastShards]uint32 // 1 if it has been, which matters only beside unlinked moves
 }
 
 func (p *past) entries() []shard.Entry {
 	entries := make([]shard.Entry, pastShards)
 	for n, store := range p.stores {
-		entries[n] = shard.Self{}.Entry(store.record)
+		entries[n] = shard.Self{Restores: p.restored[n]}.Entry(store.record)
 	}
 	return entries
 }
@@ -89,6 +91,7 @@ func (m Pasts) steps(p *past, do func(string, func(*past) bool)) {
 					p.stores[n].record.Phase = shard.Doubted
 				}
 				p.restores++
+				p.restored[n] = uint32(min(m.Unlinked, 1))
 				return true
 			})
 		}
@@ -122,6 +125,9 @@ func (m Pasts) move(p *past, from, to int) bool {
 			return false
 		}
 	}
+	if int(p.moves) <= m.Unlinked {
+		source.record.Link, target.record.Link = shard.Link{}, shard.Link{}
+	}
 	return true
 }
 
@@ -129,6 +135,9 @@ func (m Pasts) move(p *past, from, to int) bool {
 const emptiedBit = 1 << 32
 
 func (p *past) violation() string {
+	if p.restores == 0 && p.moves <= 2 && shard.IsBroken(p.entries()) { // a third may return to a former owner
+		return "a repair is asked for, though no shard was restored"
+	}
 	for giver, store := range p.stores {
 		heir := store
 		for hops := 0; hops < pastShards && !heir.record.Phase.Owned(); hops++ {
