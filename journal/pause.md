@@ -8,11 +8,11 @@ The first idea was to trust a gate. Each place for one has a way round it.
 
 | gate | way round it |
 | --- | --- |
-| At the acceptors | One that the operator cannot reach, that restarts, or that is of the last release. To require all of them would forbid a backup while one is down. A `Prepare` may also be on its way already. |
+| At the acceptors | One that the operator cannot reach, that restarts, or that is of the last release. A `Prepare` may also be on its way already. |
 | At the services | Nobody has a list of replicas, and one may start at any time. A transaction that holds a part in one paused service would wait for another until its deadline. |
 | In the stores | It needs a new method in every store, a user's own included, and a check in every prepare. |
 
-So the gate is only for progress, and the result rests on a check that needs no gate: every store is empty before the command and after it, and a majority of each
+So the gate is only for progress, and the result rests on a check that needs no gate: every store is empty before the command and after it, and a wide quorum of each
 group has accepted no commit for those services in between. `internal/ops/pause` has the argument. Nothing is written to disk, and no outcome depends on any of it,
 so the model is unchanged. Three planted bugs weaken the check.
 
@@ -25,16 +25,20 @@ Now every member is waited for before any work is held back.
 ## An acceptor that is resumed
 
 The check first assumed that no acceptor is resumed, during the pause, from a snapshot of its memory that was taken during the same pause. Such an acceptor has its old stamp back,
-so one of them could hide a commit. Now the services also count their commits, and a count that has moved fails the pause.
+so one of them could hide a commit, if it was the only member that the pause's majority shared with the commit's. Now a wide quorum must vouch.
 
 | option | why not, or why |
 | --- | --- |
-| Always demand a wide quorum of stamps | With three acceptors, no backup could be made while one is down. |
-| A count in each store | A SQL store would update one row in every commit, and every store would need a new method. |
-| A count in each replica's memory (chosen) | It costs a commit one look in a map, which is empty until the first pause. The acceptors list the replicas, and each is asked. |
+| A count of commits in each store | A SQL store would update one row in every commit, and every store would need a new method, a user's own included. |
+| A count in each replica's memory, and a wide quorum only if two stores lose theirs (`60430aa9`) | It kept backups possible with one of three down, but had two gaps. A replica that both starts and ends inside the pause is listed by nobody. And one store may go uncounted, which cannot tear a backup but makes "it held" untrue. |
+| The same, with a wide quorum if any store loses its count | It leaves the first gap, since the only acceptors that knew of that replica are the absent one and the resumed one. |
+| Always demand a wide quorum of stamps (chosen) | It is one rule, asks nothing of the services, and works beside `3970b333`. They may restart or be migrated as they like. |
 
-A replica that starts or stops loses its count. To fail the pause for that would let any deployment break a backup. But stores can disagree only about a transaction that two of them share,
-so one store may go uncounted. With more, the pause needs a wide quorum of stamps. A replica that both starts and ends inside the pause is listed by nobody, and is not seen.
+The price is that a group of three or five makes no pause while a member is down. That is refused after three seconds, before any work waits. In a group of four or six a majority is a wide quorum, so nothing changes there.
+
+`TestAPauseHasNotHeldIfAResumedAcceptorForgetsACommit` restarts the one paused service. With the counts, the pause said that it had held in both of its cases.
+Two checks had promised a pause with one of three down. `TestAPauseOutlivesAServiceAndAnAcceptor` now demands the refusal, and its old story runs with a majority as the quorum, as does the test of a transaction that gets round the pause.
+The audit's `pause-holds` demands it only of six acceptors. With three, it still checks the books of any pause that holds, and that work goes on.
 
 ## Where work waits
 

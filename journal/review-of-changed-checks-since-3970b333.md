@@ -69,7 +69,7 @@ Six remainders were in neither the table nor the known issues.
 | The gap in the rule for stand-ins, which had only been reasoned about | A story split a transaction. Fixed: [check-7001](bugs/check-7001-the-services-stood-in-below-a-forgotten-closing.md). |
 | A shard's new table has no guard for two seconds, and a library's shard refuses nothing until its agent answers | Known issues. Each looks fixable: `outbox.Open` could add its guard with its table, and a library could be told at its start that it is a shard. |
 | A repair of two moves by `3970b333` with a wrong clock | A known issue. |
-| A pause beside a resumed acceptor, with replicas that start or stop | A known issue, since it takes only one bad disk. |
+| A pause beside a resumed acceptor, with replicas that start or stop | A known issue, since it takes only one bad disk. It has since been [closed](pause.md#an-acceptor-that-is-resumed). |
 | A part that hangs in another database's routine | A known issue, of time. |
 | Ordinary statements before a store is refused | An assumption. |
 

@@ -17,17 +17,10 @@ type (
 	PauseReport struct {
 		Tag uint64 `json:"-"`
 		PauseStamp
-		UnderWay int            // the services' transactions that the acceptor is coordinating
-		Stores   []string       // the names under which they are served, which are several if they have shards
-		Gone     []string       // those of them that have been revoked, or that the acceptor has never met
-		Replicas []StoreReplica `json:",omitempty"` // of each of them, that are within reach
+		UnderWay int      // the services' transactions that the acceptor is coordinating
+		Stores   []string // the names under which they are served, which are several if they have shards
+		Gone     []string // those of them that have been revoked, or that the acceptor has never met
 		Layout   Layout
-	}
-
-	// A StoreReplica is one run of one of a store's processes.
-	StoreReplica struct {
-		Store string
-		ID    Replica
 	}
 
 	// A PauseStamp stays the same for as long as an acceptor keeps a pause, and accepts no commit for its services.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -13,27 +12,8 @@ import (
 // This is a service's side of package ops/pause.
 
 // tellWhatIsHeld answers an operator with the id of one part that the store holds for a service, if it holds any.
-// The value goes on with how many shards the service has at least, or with 0 if the store cannot say. It ends with
-// which replica this is, and one more than its count of commits, or 0 if that did not stand still while the store was
-// read.
+// The value ends with how many shards the service has at least, or with 0 if the store cannot say.
 func (h *Host) tellWhatIsHeld(route steps.Route) {
-	before, _ := h.machine.CommitCount(route.Service)
-	h.spawn(func() {
-		reply := h.whatIsHeld(route)
-		h.p.runner.Do(func(time.Duration) {
-			var count uint64
-			if after, settled := h.machine.CommitCount(route.Service); settled && after == before {
-				count = after + 1
-			}
-			if reply.Failure == nil {
-				reply.Value = binary.AppendUvarint(binary.AppendUvarint(reply.Value, uint64(h.machine.Replica())), count)
-			}
-			h.machine.Respond(route, reply.Encode())
-		})
-	})
-}
-
-func (h *Host) whatIsHeld(route steps.Route) steps.Reply {
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()
 	var reply steps.Reply
@@ -60,5 +40,5 @@ func (h *Host) whatIsHeld(route steps.Route) steps.Reply {
 	if err != nil {
 		reply.Failure = &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
 	}
-	return reply
+	h.respond(route, reply.Encode())
 }

@@ -103,7 +103,7 @@ func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *pro
 	h.p.noteTenure()
 	switch {
 	case r.Kind == steps.WhatIsHeld:
-		h.tellWhatIsHeld(route)
+		h.spawn(func() { h.tellWhatIsHeld(route) })
 	case r.Kind == steps.Await || r.Kind == steps.Fetch:
 		h.query(key, r, route)
 	case h.store == nil:

@@ -25,10 +25,6 @@ func (c *codec) pauseReport(m *protocol.PauseReport) {
 	c.services(&m.Stores)
 	c.services(&m.Gone)
 	c.layout(&m.Layout)
-	for i := range each(c, &m.Replicas, 9) {
-		c.name(&m.Replicas[i].Store)
-		random(c, &m.Replicas[i].ID)
-	}
 }
 
 func (c *codec) pauseNotice(m *protocol.PauseNotice) {

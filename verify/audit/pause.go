@@ -123,14 +123,18 @@ func pausesAmidFaults(r *rig) {
 		}
 	}
 	nothing := func() {}
-	for _, meanwhile := range []func(){nothing, nothing, nothing, func() { r.sleep(9, 10) }, restart(minority...), restart(r.paused()...), restart(r.users()...)} {
+	long := func() { r.sleep(9, 10) }
+	for _, meanwhile := range []func(){nothing, nothing, nothing, long, restart(r.paused()...), restart(r.users()...)} {
 		r.inPause(true, meanwhile)
 		r.sleep(2, 3)
 	}
-	r.kill(minority...)
-	r.inPause(true, nothing)
+	even := len(r.acceptors)%2 == 0 // an odd group needs every acceptor for a pause, and must only let work go on
+	r.inPause(even, restart(minority...))
 	r.sleep(2, 3)
-	r.inPause(true, restart(r.paused()...))
+	r.kill(minority...)
+	r.inPause(even, nothing)
+	r.sleep(2, 3)
+	r.inPause(even, restart(r.paused()...))
 	r.sleep(6, 7)
 }
 

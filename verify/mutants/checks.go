@@ -49,7 +49,7 @@ var checks = []check{
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, service, client}, false, goTest("internal/apitest", "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*|TestOnlyItsOwnClient.*")},
 	{"owners of results", []string{protocol}, false, goTest(protocol, "TestAVotesResultGoesOnly.*")},
-	{"model of shards", []string{shard}, false, goTest("verify/model/shards", "TestTheRulesKeepThePromises|TestAMoveThatOneEndHasLost.*")},
+	{"model of shards", []string{shard}, false, goTest("verify/model/shards", "TestTheRulesKeepThePromises|TestAMoveThatOneEndHasLost.*|TestALostMove.*")},
 	{"generations", []string{shard}, false, goTest(shard, "TestARepair.*|TestAShardRefusesAMoveWith.*")},
 	{"moves of slots", []string{shardHost, service, store, shard}, false, goTest("verify/e2e/shards", "TestARepairKeepsTheRowsOfADisk.*|TestAServiceBecomesSharded.*|TestARepairDeletesAnUpdate.*|TestAMoveWaitsFor.*")},
 	{"pasts of shards", []string{shard}, false, goTest("verify/e2e/shards", "TestABackupFromAnother.*|TestAShardThatGivesWay.*|TestAFormerOwnerThatIsRestoredFromAn.*|TestARestoredLeftoverIsKept.*|TestAfterGrowingTwice.*")},
@@ -57,7 +57,7 @@ var checks = []check{
 	{"awaiting shards", []string{service, client}, false, goTest("verify/e2e/shards", "TestAwaitingAServiceFails.*|TestAwaitCallsACommitLost.*|TestAShardRefusesAnID.*")},
 	{"tags of parts", []string{service}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},
-	{"pauses", []string{pause}, false, goTest(pause, "TestAPauseHasNotHeld.*|TestEveryGroupThat.*")},
+	{"pauses", []string{pause}, false, goTest(pause, "TestAPauseHasNotHeld.*|TestEveryGroupThat.*|TestAPauseOutlivesIts.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 

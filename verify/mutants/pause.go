@@ -10,11 +10,8 @@ var pauseBugs = []bug{
 	{"pause-ignores-restarts", "An acceptor that has restarted vouches for a pause.", []edit{
 		{pause, "case first.Began != latest.Began:", "case false:"},
 	}},
-	{"pause-ignores-the-services-counts", "A pause has held although a service applied a commit.", []edit{
-		{pause, "} else if first[r] != last[r] {", "} else if false {"},
-	}},
-	{"pause-needs-no-counts", "A bare majority vouches for a pause in which every service has lost its count.", []edit{
-		{pause, "lacking && len(uncounted) > 1 {", "lacking && false {"},
+	{"pause-trusts-a-majority", "A bare majority vouches for a pause, though one of it may have been resumed.", []edit{
+		{pause, "f, quorum.WideSize)", "f, quorum.Majority)"},
 	}},
 	{"pause-ignores-a-retired-group", "A group that retires during a pause need not vouch for it.", []edit{
 		{pause, "o.first == nil && g.Stage == protocol.Retired", "g.Stage == protocol.Retired"},

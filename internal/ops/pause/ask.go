@@ -17,7 +17,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
-	"github.com/keelwright/keelwright/internal/protocol/quorum"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -28,8 +27,9 @@ const (
 	pollInterval = 4 * time.Millisecond
 	// renewInterval is how often the order is repeated.
 	renewInterval = protocol.PauseNoticeInterval / 2
-	// A pause can outlive an acceptor only if more than a majority gave their first stamps. So the first round, for which
-	// no work waits, gives every member surveyWait, and later ones give stragglerWait to those that have answered so far.
+	// A pause can outlive an acceptor only if more than a wide quorum gave their first stamps. So the first round, for
+	// which no work waits, gives every member surveyWait. Later ones give that only to a member that is needed, and
+	// stragglerWait to the others that have answered so far.
 	surveyWait, stragglerWait = 3 * time.Second, flow.OutageAfter
 	// maxAnswers may wait to be read. Any more are dropped, and asked for again.
 	maxAnswers = 4096
@@ -93,6 +93,7 @@ type operator struct {
 	runner   *node.Runner
 	link     *link
 	services []string
+	vouchers func(size int) int // how many of a group must vouch
 
 	// All that the acceptors have reported.
 	layout protocol.Layout
@@ -101,11 +102,9 @@ type operator struct {
 	absent        []protocol.AcceptorID                        // not waited for
 	first, latest map[protocol.AcceptorID]protocol.PauseReport // of step 1, and of the last round
 	firstLayout   protocol.Layout
-	firstCounts   commitCounts
-	needsWide     bool // some stores have no counts, so a round waits for a wide quorum of stamps
 }
 
-func connect(ctx context.Context, p *config.Profile, services []string) (*operator, error) {
+func connect(ctx context.Context, p *config.Profile, services []string, vouchers func(int) int) (*operator, error) {
 	keyring := config.NewKeyring(p, transport.EnvFrom(ctx).WallClock)
 	n := node.New(transport.Config{TLS: keyring.TLS(), Logger: slog.Default()})
 	l := &link{
@@ -115,7 +114,7 @@ func connect(ctx context.Context, p *config.Profile, services []string) (*operat
 	n.Guard(keyring)
 	n.Attach(l)
 	runner, err := n.Run(ctx, "", p.Acceptors, n.Step)
-	return &operator{runner: runner, link: l, services: services, stores: map[string]bool{}}, err
+	return &operator{runner: runner, link: l, services: services, vouchers: vouchers, stores: map[string]bool{}}, err
 }
 
 func (o *operator) setHold(hold bool) {
@@ -145,7 +144,7 @@ func (o *operator) ask(ctx context.Context, send func(tag uint64) func(time.Dura
 	return true
 }
 
-// askAcceptors gets reports from a majority of each group, and from any other acceptor that is prompt or may be needed.
+// askAcceptors gets reports from a wide quorum of each group, and from any other that is prompt or may be needed.
 func (o *operator) askAcceptors(ctx context.Context) error {
 	wait := stragglerWait
 	if o.latest == nil {
@@ -166,20 +165,26 @@ func (o *operator) askAcceptors(ctx context.Context) error {
 		}
 	}, func() bool {
 		_, tooFew := o.lacksMajority(answered)
-		_, doubt := o.lacksMajority(o.vouches)
-		if o.needsWide {
-			_, doubt = o.lacksQuorum(quorum.WideSize, o.vouches)
-		}
-		if !tooFew && time.Since(began) >= wait {
+		_, narrow := o.lacksQuorum(o.vouchers, answered)
+		_, doubt := o.lacksQuorum(o.vouchers, o.vouches)
+		if waited := time.Since(began); !narrow && waited >= wait || !tooFew && waited >= surveyWait {
 			o.absent = append(o.absent, o.awaited()...)
 		}
 		return !tooFew && (!doubt || len(o.awaited()) == 0)
 	})
 	if g, lacking := o.lacksMajority(answered); lacking {
 		return fmt.Errorf("no majority of group %d answered", g)
+	} else if g, lacking := o.lacksQuorum(o.vouchers, answered); lacking {
+		var silent []protocol.AcceptorID
+		for m := range protocol.Member(o.layout.Size(g)) {
+			silent = append(silent, g.Acceptor(m))
+		}
+		return fmt.Errorf("acceptors %v did not answer, and %w", slices.DeleteFunc(silent, answered), errNarrow)
 	}
 	return nil
 }
+
+var errNarrow = errors.New("a pause needs every acceptor of a group of three or five: start or replace them first")
 
 // awaited returns the members that have yet to report in this round, unless they were given up on before.
 func (o *operator) awaited() (all []protocol.AcceptorID) {

@@ -5,13 +5,16 @@
 //
 //  1. Each acceptor that answers gives a stamp, which changes if it accepts a commit for the services, or may have missed one.
 //  2. Each store is then seen to hold no part, and no copy of another shard's rows. Any replica can tell, unless it has been superseded, so it is asked through a majority of each group.
-//  3. A majority of each group then still has the stamps of step 1.
-//  4. Each replica gives a count of its commits, which must not move either; see counts.go.
+//  3. A wide quorum of each group then still has the stamps of step 1.
 //
 // The second check compares with the same stamps. Take a transaction that ever commits. If an acceptor had accepted that by
 // step 1, every part was prepared by then, and so was applied by the first step 2. Otherwise it was not chosen by the
-// last step 2, for one of the majority that chose it would have changed its stamp. So no store has applied it. Nor has any held
-// it, since only an outcome releases a part. A copy of a store may hold a part, but only of a transaction that has aborted.
+// last step 2, for one of the majority that chose it would show a changed stamp. So no store has applied it.
+// Nor has any held it, since only an outcome releases a part.
+// A copy of a store may hold a part, but only of a transaction that has aborted.
+//
+// A majority would not do in step 3. An acceptor that is resumed from a snapshot has its old stamp back, and may be the
+// only one that two majorities share. A wide quorum shares more with every majority than may have forgotten.
 //
 // journal/pause.md has the designs that lost.
 package pause
@@ -44,7 +47,13 @@ const releaseWait = time.Second
 
 // Run pauses the services, with all their shards, calls f, and lets go. Each of its waits may last for patience, unless that is 0.
 // The error is nil only if the pause held.
-func Run(ctx context.Context, p *config.Profile, services []string, patience time.Duration, f func()) (r Result, err error) {
+func Run(ctx context.Context, p *config.Profile, services []string, patience time.Duration, f func()) (Result, error) {
+	return run(ctx, p, services, patience, f, quorum.WideSize)
+}
+
+func run(
+	ctx context.Context, p *config.Profile, services []string, patience time.Duration, f func(), vouchers func(int) int,
+) (r Result, err error) {
 	defer func() {
 		if err != nil && r.Ran {
 			err = fmt.Errorf("the pause may not have held, so do not rely on what the command copied or read: %w", err)
@@ -52,7 +61,7 @@ func Run(ctx context.Context, p *config.Profile, services []string, patience tim
 			err = fmt.Errorf("the command was not run: %w", err)
 		}
 	}()
-	o, err := connect(ctx, p, services)
+	o, err := connect(ctx, p, services, vouchers)
 	if err != nil {
 		return r, err
 	}
@@ -102,8 +111,11 @@ func (o *operator) survey(ctx context.Context) error {
 // drain waits until a check passes.
 func (o *operator) drain(ctx context.Context) error {
 	for why := errors.New("their transactions are still under way; `keelwright pending` says for whom they wait"); ; {
-		o.first, o.firstCounts = nil, nil
+		o.first = nil
 		err := o.askAcceptors(ctx)
+		if errors.Is(err, errNarrow) { // work should not wait for an acceptor that is down
+			return err
+		}
 		if err == nil && !slices.ContainsFunc(slices.Collect(maps.Values(o.latest)), func(r protocol.PauseReport) bool { return r.UnderWay > 0 }) {
 			o.first, o.firstLayout = o.latest, o.layout
 			if why = o.check(ctx); why == nil || errors.Is(why, shard.ErrMoving) {
@@ -118,20 +130,8 @@ func (o *operator) drain(ctx context.Context) error {
 	}
 }
 
-// check is steps 2 to 4.
+// check is steps 2 and 3.
 func (o *operator) check(ctx context.Context) error {
-	for {
-		if err := o.checkStamps(ctx); err != nil {
-			return err
-		}
-		if again, err := o.checkCounts(ctx); !again || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-// checkStamps is steps 2 and 3.
-func (o *operator) checkStamps(ctx context.Context) error {
 	for asked := -1; asked < len(o.stores); { // a new shard may come to light
 		asked = len(o.stores)
 		if err := o.askStores(ctx, true); err != nil {
@@ -141,7 +141,7 @@ func (o *operator) checkStamps(ctx context.Context) error {
 			return err
 		}
 	}
-	if g, lacking := o.lacksMajority(o.vouches); lacking {
+	if g, lacking := o.lacksQuorum(o.vouchers, o.vouches); lacking {
 		var changes []string
 		for m := range protocol.Member(o.layout.Size(g)) {
 			if a := g.Acceptor(m); !o.vouches(a) {

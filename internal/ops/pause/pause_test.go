@@ -131,14 +131,29 @@ func TestARepeatOfACommittedTransactionIsAnsweredInAPause(t *testing.T) {
 	})
 }
 
-func TestAPauseOutlivesAServiceAndAnAcceptor(t *testing.T) {
+func TestAPauseOutlivesItsServicesButNotOneOfThreeAcceptors(t *testing.T) {
 	b := newBank(t)
 	b.pause(func() {
-		b.branches["yard"].service.Close()
-		b.serve("yard", b.branches["yard"])
-		b.cluster.StopAcceptor(0)
+		for _, name := range accounts {
+			b.branches[name].service.Close()
+			b.serve(name, b.branches[name])
+		}
 	})
-	b.pause(func() {})
+	const why = "acceptors [0] did not answer"
+	b.breaks(b.ctx, 0, why, func() { b.cluster.StopAcceptor(0) })
+	r, err := pause.Run(b.ctx, b.admin, accounts, 0, func() {})
+	if r != (pause.Result{}) || err == nil || !strings.Contains(err.Error(), why) {
+		t.Errorf("the pause gave %+v and %v, and should have been refused before any work waited", r, err)
+	}
+}
+
+func TestAPauseOutlivesAnAcceptorWhereAMajorityIsEnough(t *testing.T) {
+	b := newBank(t)
+	for _, f := range []func(){func() { b.cluster.StopAcceptor(0) }, func() {}} {
+		if r, err := pause.RunOnAMajority(b.ctx, b.admin, accounts, 0, f); err != nil || !r.Held {
+			t.Fatalf("the pause gave %+v, %v", r, err)
+		}
+	}
 }
 
 // breaks expects a pause to run f, and then to say that it has not held.
@@ -176,11 +191,14 @@ func TestAPauseHasNotHeldIfATransactionGetsRoundIt(t *testing.T) {
 	b := newBank(t)
 	client := must(keelwright.Dial(b.cutOff(func(a int) bool { return a != 2 }), b.cluster.ClientProfile("stray"), quiet))
 	defer client.Close()
-	b.breaks(b.cutOff(func(a int) bool { return a == 2 }), 0, "accepted a commit", func() {
+	r, err := pause.RunOnAMajority(b.cutOff(func(a int) bool { return a == 2 }), b.admin, accounts, 0, func() {
 		if _, err := client.Commit(b.ctx, transfer(1)...); err != nil {
 			t.Error(err)
 		}
 	})
+	if !r.Ran || r.Held || err == nil || !strings.Contains(err.Error(), "accepted a commit") {
+		t.Errorf("the pause gave %+v and %v", r, err)
+	}
 }
 
 // A cluttered store lists one more part while it is told to, as if another replica had prepared it.

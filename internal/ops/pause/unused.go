@@ -40,7 +40,7 @@ func countIn(a answer) int {
 
 // Shards asks some stores of one service, through any acceptor, for the most shards that they know to have had slots. It holds nothing back.
 func Shards(ctx context.Context, p *config.Profile, stores []string, patience time.Duration) (shards int, _ error) {
-	o, err := connect(ctx, p, nil)
+	o, err := connect(ctx, p, nil, nil) // no acceptor is asked to vouch
 	if err != nil {
 		return 0, err
 	}

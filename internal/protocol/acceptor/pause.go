@@ -109,23 +109,8 @@ func (a *Acceptor) onPauseOrder(from *session, m protocol.PauseOrder) {
 		}
 	}
 	slices.Sort(report.Stores) // so that a run can be repeated
-	for _, name := range report.Stores {
-		report.Replicas = append(report.Replicas, a.peers.replicasOf(name)...)
-	}
 	report.Gone = slices.DeleteFunc(a.goneStores(), func(name string) bool { return !p.covers(name) })
 	a.net.Send(from.peer, report)
-}
-
-// replicasOf lists a service's replicas that may be given work.
-func (ps *peers) replicasOf(name string) (all []protocol.StoreReplica) {
-	if svc := ps.services[name]; svc != nil {
-		for _, s := range svc.sessions {
-			if s.replica != 0 && s.worthTrying(ps.now) {
-				all = append(all, protocol.StoreReplica{Store: name, ID: s.replica})
-			}
-		}
-	}
-	return all
 }
 
 // goneStores returns the names that are bound to a store, but whose service has been revoked or has never connected.
