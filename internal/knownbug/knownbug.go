@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -68,8 +69,17 @@ func runAlone(t *testing.T) (output []byte, verdict string) {
 	}
 	child := exec.Command(program, args...)
 	child.Env = append(os.Environ(), showBugs+"=1", "KEELWRIGHT_KEPT=") // an expected failure keeps no databases
-	child.WaitDelay = time.Second                                       // for a server that the test left holding its output
-	output, _ = child.CombinedOutput()
+	// A file, since a pipe could be held open by a server that the test left, or be read too late by a starved process.
+	log, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	child.Stdout, child.Stderr = log, log
+	_ = child.Run() // the verdict is in its output
+	if output, err = os.ReadFile(log.Name()); err != nil {
+		t.Fatal(err)
+	}
 	if found := regexp.MustCompile(`(?m)^ *--- (\w+): ` + regexp.QuoteMeta(t.Name()) + ` \(`).FindSubmatch(output); found != nil {
 		verdict = string(found[1])
 	}
