@@ -42,6 +42,7 @@ type job struct {
 	class    class
 	expected usage   // by the record
 	cores    float64 // set aside for it, unless it is in the background
+	first    bool    // its rules about time allow nothing for a crowded machine, so other timed jobs give way to it
 	suite    string  // under which the times of its tests are recorded, if it runs Go tests
 
 	state     state
@@ -60,8 +61,11 @@ func (j *job) execute(ctx context.Context, logs string) {
 	defer log.Close()
 
 	command := j.command
-	if j.class == background {
+	switch {
+	case j.class == background:
 		command = append([]string{absolute("scripts/idle")}, command...)
+	case j.class == timed && !j.first:
+		command = append([]string{"nice", "-n", "10"}, command...)
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log

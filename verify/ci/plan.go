@@ -63,7 +63,7 @@ func (p *planner) plan() ([]*job, error) {
 
 	tools := []*job{installed, forLibraries, compiled, java, typeScript}
 	for _, language := range []string{"java", "python", "typescript"} {
-		p.add(job{name: "sdk/" + language, command: []string{"sdk/" + language + "/test"}, needs: tools, cores: 2})
+		p.add(job{name: "sdk/" + language, command: []string{"sdk/" + language + "/test"}, needs: tools, cores: 2, first: true})
 	}
 	if err := p.goTests(compiled, compiledForRace, helm, tools); err != nil {
 		return nil, err
@@ -216,7 +216,7 @@ func (p *planner) audit(tools []*job) error {
 		command: []string{"go", "build", "-o", p.programs + "/", "./verify/audit", "./cmd/keelwright"},
 	})
 	for scenario := range strings.FieldsSeq(string(sample)) {
-		p.add(job{name: "audit " + scenario, needs: []*job{built}, cores: 2, command: []string{
+		p.add(job{name: "audit " + scenario, needs: []*job{built}, cores: 2, first: true, command: []string{
 			filepath.Join(p.programs, "audit"), "-binary", filepath.Join(p.programs, "keelwright"),
 			"-sample", "-run", "^" + scenario + "$",
 		}})
