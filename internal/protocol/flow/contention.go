@@ -47,7 +47,9 @@ func (c *Contention) Ended(cuts int, took time.Duration, conflict bool, inFlight
 	if c.tries < turnover || c.tries < shortestRound && telling < tellingConflicts {
 		return
 	}
-	if 2*c.conflicts > c.tries { // then any work would keep failing, whoever holds its rows
+	// If nearly all conflict, any work would keep failing, whoever holds its rows. With fewer, enough succeed at a retry
+	// to leave telling conflicts. A bare half would not do: a short round meets that by chance, and a bound of two is a trap.
+	if 8*c.conflicts > 7*c.tries {
 		telling = c.conflicts
 	}
 	// The lower the bound, the likelier it is that the conflicts which remain are somebody else's doing.
