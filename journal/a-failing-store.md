@@ -48,7 +48,7 @@ The few transactions that were under way still freeze, and one of them may hold 
 | Have the store say that the holder is stuck. | A SQL store does not know who holds a row. |
 | Stop cutting when a cut does not help. | Rounds have as few as 16 tries, so that is lost in the noise. |
 | Excuse work that gives up. | Under real contention the budget for retries runs out, so most work gives up, and the bound would then never fall. |
-| **Excuse one conflict for each third try that meets one, while most first tries commit.** | Such work gets its row by then unless the holder is stuck. Where most tries conflict, nothing is excused. |
+| **Excuse one conflict for each third try that meets one, unless nearly all first tries conflict.** | Such work gets its row by then unless the holder is stuck. Where over seven in eight conflict, nothing is excused. At first a half was enough for that, which a round of sixteen met by chance: the bound fell to two and stayed, in 38 of 400 runs of its test. None of 1,500 does now. |
 
 The price is that a hot row which a minority wants, and which is so busy that third tries fail too, slows the client less and fails more of that minority. That was not measured.
 

@@ -668,7 +668,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-2101](shard-2101-a-foreign-key-reaches-a-row-that-stays.md) | A foreign key's action changes a row whose slot stays | fixed |
 | [shard-2102](shard-2102-the-first-shards-backup-of-an-emptied-slot.md) | A repair deletes the first shard's backup of a slot that was emptied | fixed |
 | [shard-2103](shard-2103-the-guards-user-is-dropped.md) | Every write fails once the user that made the guard is dropped | fixed |
-| [shard-2104](shard-2104-a-later-table-has-no-guard.md) | A table that is declared after the split has no guard | fixed |
+| [shard-2104](shard-2104-a-later-table-has-no-guard.md) | A table that is declared after the split has no guard | partly open |
 | [shard-2105](shard-2105-a-deletion-outlasts-its-lease.md) | A large deletion outlasts its lease, and is tried for ever | fixed |
 | [shard-2106](shard-2106-the-guard-lacks-a-schema.md) | The guard fails every write if `keelwright_slot` uses another schema | fixed |
 | [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | partly open |
@@ -823,7 +823,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-4101](core-4101-a-path-blocked-towards-the-dialer.md) | If only an acceptor's large packets were lost, nobody moved to TCP | fixed |
 | [lang-4003](lang-4003-a-relay-took-another-services-events.md) | In a shared database, one service's relay took another's events | fixed |
 | [lang-4004](lang-4004-a-key-outside-a-transaction.md) | Outside a transaction, a call with a key went to the first shard | fixed |
-| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | partly open |
+| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | fixed, but for a limit |
 | [lang-4006](lang-4006-an-ignored-refusal-at-a-shard.md) | A function that ignored a shard's refusal of its direct write committed the rest | fixed |
 | [ops-4001](ops-4001-a-move-dropped-an-heirs-columns.md) | A move dropped the columns of a table that inherits from a sharded one | fixed |
 | [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md) | After a move was made again, a repair hid a restored target's loss | fixed |
@@ -905,7 +905,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [record-7001](record-7001-a-slow-mysql-keeps-locks.md) | While an odd group's acceptor is away, a MySQL with slow commits keeps locks for eight seconds | open |
 | [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | fixed |
 | [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | fixed |
-| [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | fixed |
+| [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | partly open |
 | [adopt-7](adopt-7-mysql-crashes-if-it-detaches-votes.md) | With the guide's grants, joined overload crashed MySQL 8.4 | fixed |
 | [core-6001](core-6001-a-zone-lost-its-last-writes.md) | One power cut in a zone turned told commits into aborts | fixed |
 | [check-7101](check-7101-five-answers-presumed-by-luck.md) | After three of six restarted, an epoch's aborts were presumed by luck | fixed |
@@ -920,7 +920,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [review-1](review-1-a-broker-dropped-an-acknowledged-event.md) | A broker dropped an event that it had acknowledged | fixed |
 | [review-2](review-2-a-standby-on-an-old-timeline.md) | A standby on an old timeline passed for a copy | fixed |
 | [shard-6001](shard-6001-a-move-left-an-undeclared-table-behind.md) | A move left the rows of an undeclared table behind | fixed |
-| [shard-6002](shard-6002-a-plain-call-read-the-wrong-shard.md) | A SQL shard answered a plain call for another shard's rows with nothing | partly open |
+| [shard-6002](shard-6002-a-plain-call-read-the-wrong-shard.md) | A SQL shard answered a plain call for another shard's rows with nothing | fixed, but for a limit |
 | [wrap-1](wrap-1-an-embedded-store-skipped-its-wrappers-checks.md) | A type that embedded a store had its `Prepare` skipped | fixed |
 | [adopt-8](adopt-8-another-users-code-could-not-be-ended.md) | With the guide's grants, a part that hung in another user's procedure kept its locks | partly open |
 | [guard-6002](guard-6002-any-client-could-fetch-a-result.md) | Any client could fetch another's result | fixed |

@@ -1,6 +1,6 @@
 # shard-6002. A SQL shard answered a plain call for another shard's rows with nothing
 
-**A limit, and otherwise refused.** Verdict of a second reading (model-labelled): confirmed for a handler's own read, since the rows are absent and a statement need not name their key. The libraries' start is not covered by that argument, and is a known issue.
+**A limit, and otherwise refused.** Verdict of a second reading (model-labelled): confirmed for a handler's own read, since the rows are absent and a statement need not name their key.
 Its test is `TestAShardsDatabaseAnswersNoRequestThatHasNoKey` (`verify/e2e/shards`), of what is detected.
 
 Only a line in the guide had guarded it.
