@@ -107,8 +107,11 @@ func (p *planner) goTests(compiled, compiledForRace, helm *job, tools []*job) er
 		heavy := without(withoutRace[dir], withRace[dir])
 		if len(heavy) > 0 {
 			s := suite{name: dir + " without races", dir: dir, program: p.build(dir, compiled), needs: tools, named: true}
-			if dir == "verify/fleet" {
+			switch dir {
+			case "verify/fleet":
 				s.class, s.needs = background, nil
+			case "verify/lab", "internal/agent": // one has under a second to spare, and the other skips a crowded machine
+				s.class, s.cores = quiet, float64(p.cores)/8
 			}
 			p.suite(s, heavy, nil)
 		}
