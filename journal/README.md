@@ -12,6 +12,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 ## Closing wrong answers by their class
 
+- [cost-of-the-fixes-since-3970b333](cost-of-the-fixes-since-3970b333.md): What the fixes since 3970b333 cost.
 - [owners-of-results](owners-of-results.md): Who may have a result.
 - [sealing-in-the-libraries](sealing-in-the-libraries.md): Sealing a call's body in the libraries.
 - [prisma-batches](prisma-batches.md): A shared Prisma client's batches.

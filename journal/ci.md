@@ -1,3 +1,45 @@
 # CI runs from one queue
 
-**The problem.** CI took 28 to 31 minutes on 32 cores. It had ten stages in series, and each waited for its slowest job. The 313 planted bugs came last, and each searched the checks in order.
+**The problem.** CI took 28 to 31 minutes on 32 cores. It had ten stages in series, and each waited for its slowest job. The planted bugs came last, and each searched the checks in order. The target was 15 minutes, and **it is missed.**
+
+## What was built
+
+`verify/ci` runs about 370 jobs, longest first, from recorded times.
+
+| job | how it shares the machine |
+| --- | --- |
+| The audit's scenarios, and the libraries | It starts when there are cores for it: one and a half for each that it keeps busy, and at least two. |
+| Other tests with real deadlines | The same, with at least one core, and at a lower priority. |
+| Lint, models, the simulator, and planted bugs in virtual time | It takes only idle time. |
+| The lab, and tests of costs | It runs last, once the disk is quiet. |
+
+Each test binary is built once, and its tests are dealt into slices of about 75 s. The protocol and the models run without the race detector, and a test keeps goroutines out of them.
+Each planted bug's catch is on record. That took them from 33 s of CPU each to about 13, the control included.
+
+We did not pin jobs to cores. A job's use comes in bursts, and the jobs with deadlines already want more than half of the machine on average.
+
+## Runs
+
+| commit | minutes | CPU, s | result |
+| --- | --: | --: | --- |
+| `ff16f374` | 19.4 | 27,249 | Five jobs failed. The host took up to 28% of the CPU in the first seven minutes. |
+| `ea4f0fb7` | 17.6 | 24,375 | One job of 397 failed: the restart on slow disks, below. |
+
+The review had estimated 20,000 s of CPU. At 24,000 s, 32 cores need nearly 13 minutes even if none is ever idle, and the quiet jobs add over two. So only less work can meet the target.
+The largest shares are the planted bugs (4,500 s), `store/mysql` on both servers (3,300), the audit (2,400), the shards' tests (1,600) and the simulator (1,600).
+
+## What went wrong
+
+- **Test programs were built at idle priority,** and waited up to six minutes behind the planted bugs.
+- **A marked test gave no verdict.** Its starved process closed the child's pipe before it had read it. It now uses a file.
+- **The audit's `mysql-replicas` kept a lock for 6.7 s** while its server queued for a processor 8 s a second. Other jobs now give way to the audit.
+- **The lab's move of slots did not end in its run** when the lab ran one test for each core, beside other work. Its log showed steady moves, each two to thirty times slower. The lab now gets the machine, and four cores for each run.
+- **The lab's restart on slow disks took 5.19 s** in the crowded first minute, with its load 75 ms late. Run again, both `3970b333` and this code took 3.6 to 4.4 s, four times each. It is now a quiet job, as the rest of the lab is. We did not trace which syncs were added.
+- **One test failed for a real reason** in one run of ten: [the bound on hot rows collapsed](a-failing-store.md).
+
+## Left to try
+
+- Share one database server among a package's slices. Each of MySQL's 23 starts its own.
+- Build earlier commits with `-trimpath`, so that the upgrade tests' builds are cached.
+- Let the planted bugs' control reuse the simulator's own job.
+- Split the simulator's and the protocol's longest tests, which end last among the idle jobs.

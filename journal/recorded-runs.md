@@ -32,6 +32,11 @@ Another 23 runs, of about 85,000 calls, sized the load and traced these. None ha
 - Four runs at once kept five cores 90% busy, and all four missed the five seconds, by up to 2.9 s. In each miss that we read, the others waited for the MySQL service, which after a start or a crash took about five seconds to vote ([record-2201](bugs/record-2201-a-service-is-slow-to-return-after-a-crash.md)) or was slow with no fault.
   Even with two runs, MySQL's threads waited for a core five times as long as they ran, at `3970b333` too. Those faults held with two runs, so we blame the cores, but have not traced that service's own steps.
 - Twice, an insert into `keelwright_work` was seen waiting for another transaction's gap lock. No time limit was missed, and it was not traced.
+- A third pass, at `2edd03cb`, had no wrong answer in 46,639 calls, but four of its seven runs missed the five seconds, by up to 1.8 s. Other jobs shared its cores, and MySQL's threads waited for one 14 to 22 times as long as they ran.
+
+## After the last fix
+
+At `dabb328c`, with 26 cores to itself, all seven runs held: 45,692 calls, no wrong answer, and no lock over 2.8 s once all could talk. The checker again caught 13 of 13 planted records.
 
 ## Not reached
 

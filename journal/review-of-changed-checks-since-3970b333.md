@@ -79,3 +79,8 @@ None of the last five was reproduced here.
 
 The changelog said that the guide put its steps in order, but the guide had only four of them. It now has them all, in four stages. Two orders were unstated: an external certificate with several names must go before any acceptor is upgraded, and a shard's events need their new keys before any replica is.
 The table of roll backs lacked the authority's file, and nothing told an operator to stop an earlier relay. These come from reading the code, and the new order was not run.
+
+## After this review
+
+- **The audit's pause is weaker for odd groups,** as the promise now is (`bfae7e87`). With a minority down it demands only that work goes on. Somebody else read that, and found it no wider than the rule: even groups must still hold.
+- No second reader has seen the other tests that changed after `3b1b14bd`. They include a control in `internal/scope/function_test.go`, Python's WSGI application, and the set-up of two ledger tests in `cmd/keelwright`.
