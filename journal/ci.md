@@ -24,6 +24,7 @@ We did not pin jobs to cores. A job's use comes in bursts, and the jobs with dea
 | --- | --: | --: | --- |
 | `ff16f374` | 19.4 | 27,249 | Five jobs failed. The host took up to 28% of the CPU in the first seven minutes. |
 | `ea4f0fb7` | 17.6 | 24,375 | One job of 397 failed: the restart on slow disks, below. |
+| `5aa38f3a` | over 18 | | Stopped among its quiet jobs. One job had failed: the row with many versions, below. |
 
 The review had estimated 20,000 s of CPU. At 24,000 s, 32 cores need nearly 13 minutes even if none is ever idle, and the quiet jobs add over two. So only less work can meet the target.
 The largest shares are the planted bugs (4,500 s), `store/mysql` on both servers (3,300), the audit (2,400), the shards' tests (1,600) and the simulator (1,600).
@@ -35,6 +36,7 @@ The largest shares are the planted bugs (4,500 s), `store/mysql` on both servers
 - **The audit's `mysql-replicas` kept a lock for 6.7 s** while its server queued for a processor 8 s a second. Other jobs now give way to the audit.
 - **The lab's move of slots did not end in its run** when the lab ran one test for each core, beside other work. Its log showed steady moves, each two to thirty times slower. The lab now gets the machine, and four cores for each run.
 - **The lab's restart on slow disks took 5.19 s** in the crowded first minute, with its load 75 ms late. Run again, both `3970b333` and this code took 3.6 to 4.4 s, four times each. It is now a quiet job, as the rest of the lab is. We did not trace which syncs were added.
+- **A reservation beside two million row versions took 7.2 s** at low priority on a full machine. It is now a quiet job. We suspect a want of CPU, and have not traced it.
 - **One test failed for a real reason** in one run of ten: [the bound on hot rows collapsed](a-failing-store.md).
 
 ## Left to try

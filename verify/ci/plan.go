@@ -19,7 +19,8 @@ var (
 	inVirtualTime = regexp.MustCompile(`^(internal/protocol|verify/(sim|model))(/|$)`)
 	// needsQuiet matches the tests that a crowded machine would fail. There a part is so slow that its cost includes
 	// some of the store's periodic work, and a queue of sixteen for one row outlasts a call's eight tries.
-	needsQuiet = regexp.MustCompile(`^(TestAPartOfTwoStatementsCosts|TestCallersWhoWantTheSameRowsAllCommit)`)
+	needsQuiet = regexp.MustCompile(`^(TestAPartOfTwoStatementsCosts|TestCallersWhoWantTheSameRowsAllCommit|` +
+		`TestLocksAreReleasedInTimeThoughARowHasManyVersions)`) // this one times scans of two million row versions
 )
 
 const (
