@@ -11,14 +11,16 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 func TestAFailureSkipsOnlyWhatNeedsIt(t *testing.T) {
 	broken := &job{name: "broken"}
 	child := &job{name: "child", needs: []*job{broken}}
 	jobs := []*job{broken, child, {name: "grandchild", needs: []*job{child}}, {name: "last", class: quiet}}
-	runQueue(jobs, 2, func(j *job) {
+	runQueue(jobs, 2, nil, func(j *job) {
 		if j == broken {
 			j.err = errors.New("broken")
 		}
@@ -34,17 +36,19 @@ func TestAFailureSkipsOnlyWhatNeedsIt(t *testing.T) {
 }
 
 func TestTimedJobsGetTheirCoresAndQuietOnesComeLast(t *testing.T) {
+	built := &job{name: "build"}
 	jobs := longestFirst([]*job{
 		{name: "quiet", class: quiet, cores: 1, expected: usage{wall: 9}},
-		{name: "short", cores: 1, expected: usage{wall: 1}},
-		{name: "wide", cores: 3, expected: usage{wall: 2}},
-		{name: "long", cores: 2, expected: usage{wall: 3}},
-		{name: "background", class: background, cores: 9},
+		{name: "short", class: timed, cores: 1, expected: usage{wall: 1}},
+		{name: "wide", class: timed, cores: 3, expected: usage{wall: 2}},
+		{name: "long", class: timed, cores: 2, expected: usage{wall: 3}},
+		{name: "background", class: background, cores: 9, needs: []*job{built}},
+		built,
 	})
-	for _, want := range [][]string{{"long", "background"}, {"wide", "short"}, {"quiet"}} {
+	for _, want := range [][]string{{"build"}, {"background", "long"}, {"wide", "short"}, {"quiet"}} {
 		var started []*job
 		var names []string
-		for j := next(jobs, 4); j != nil; j = next(jobs, 4) {
+		for j := next(jobs, 4, true); j != nil; j = next(jobs, 4, true) {
 			j.state = running
 			started, names = append(started, j), append(names, j.name)
 		}
@@ -57,13 +61,29 @@ func TestTimedJobsGetTheirCoresAndQuietOnesComeLast(t *testing.T) {
 	}
 }
 
+func TestTimedJobsStartOneAtATimeAsTheMachineHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		jobs := []*job{{class: timed, cores: 3}, {class: timed, cores: 1}, {class: timed, cores: 1}}
+		room, end := make(chan struct{}), make(chan struct{})
+		defer close(end)
+		var started atomic.Int32
+		go runQueue(jobs, 6, room, func(*job) { started.Add(1); <-end }, func(*job) {})
+		for want := range int32(len(jobs)) {
+			if synctest.Wait(); started.Load() != want+1 {
+				t.Errorf("%d jobs run after room for %d beyond half of the machine", started.Load(), want)
+			}
+			room <- struct{}{}
+		}
+	})
+}
+
 func TestEveryTestRunsOnceEvenIfThePlanOverlooksIt(t *testing.T) {
 	tests := []string{"TestAPartOfTwoStatementsCostsLittle"}
 	for i := range 100 {
 		tests = append(tests, fmt.Sprint("Test", i))
 	}
 	p := planner{times: times{testKey("s", "Test7"): {wall: 500}}, cores: 4}
-	p.crowdedAndQuiet(suite{name: "s", program: p.build("s", &job{})}, tests)
+	p.crowdedAndQuiet(suite{name: "s", class: timed, program: p.build("s", &job{})}, tests)
 	for _, test := range append(tests, "TestOverlooked") {
 		runs := 0
 		for _, j := range p.jobs[1:] {
@@ -92,6 +112,9 @@ panic: in the background
 	got := failures(output)
 	if strings.Contains(got, "chatter") || !strings.Contains(got, "the cause") || !strings.Contains(got, "panic") {
 		t.Errorf("shows:\n%s", got)
+	}
+	if got := gist(output); got != "| panic: in the background" {
+		t.Errorf("its gist is %q", got)
 	}
 	if d := durations(output); d["TestBad"] != 3 || d["TestGood"] != 1.5 {
 		t.Errorf("durations are %v", d)

@@ -15,13 +15,17 @@ import (
 type class int
 
 const (
-	// A timed job has real deadlines, or others wait for it. It starts once there are cores for it.
-	timed class = iota
+	// A preparing job installs or builds what others wait for.
+	preparing class = iota
 	// A background job cannot fail for want of CPU, so it takes whatever the others leave.
 	background
-	// A quiet job is upset by other tests' use of the disk, so it starts once the timed jobs have ended.
+	// A timed job has real deadlines. It starts after all of the above have, once the machine has room for it.
+	timed
+	// A quiet job is upset by other tests' use of the disk, so it starts once all other kinds have ended.
 	quiet
 )
+
+func (c class) hasDeadlines() bool { return c >= timed }
 
 type state int
 
@@ -41,7 +45,7 @@ type job struct {
 	needs    []*job
 	class    class
 	expected usage   // by the record
-	cores    float64 // set aside for it, unless it is in the background
+	cores    float64 // set aside for it, if it has deadlines
 	first    bool    // its rules about time allow nothing for a crowded machine, so other timed jobs give way to it
 	suite    string  // under which the times of its tests are recorded, if it runs Go tests
 

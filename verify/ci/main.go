@@ -49,7 +49,7 @@ func run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	began := time.Now()
-	runQueue(jobs, float64(p.cores), func(j *job) { j.execute(ctx, *logs) }, func(j *job) {
+	runQueue(jobs, float64(p.cores), whenRoomy(), func(j *job) { j.execute(ctx, *logs) }, func(j *job) {
 		fmt.Printf("%4.0f s  %s\n", time.Since(began).Seconds(), j.summary())
 	})
 	if *record {
@@ -83,7 +83,7 @@ func report(jobs []*job, wall time.Duration) error {
 	}
 	fmt.Printf("\nThe jobs took %.0f s, and %.0f s of CPU.\n", wall.Seconds(), cpu.Seconds())
 	for _, j := range bad {
-		fmt.Println(j.summary())
+		fmt.Println(j.summary(), gist(j.output))
 	}
 	fmt.Printf("jobs: %d passed, %d failed\n", len(jobs)-len(bad), len(bad))
 	if len(bad) > 0 {

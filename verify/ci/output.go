@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -28,6 +29,19 @@ func durations(output []byte) map[string]float64 {
 		longest[l.test] = max(longest[l.test], sums[l])
 	}
 	return longest
+}
+
+// complaintLine is what a Go test, JUnit, unittest or Node's runner says of a failure, or the audit of a broken promise.
+var complaintLine = regexp.MustCompile(
+	`(?m)^ *(\w+_test\.go:\d+: |panic: |WARNING: DATA RACE|\[ERROR\]   |(FAIL|ERROR): |not ok |violations: ).*`)
+
+// gist returns a failed job's last complaint, for a reader who has only the end of the run's output.
+func gist(output []byte) string {
+	all := complaintLine.FindAllString(failures(output), -1)
+	if len(all) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("| %.300s", strings.TrimSpace(all[len(all)-1]))
 }
 
 // failures returns a job's output without that of the tests which passed or were skipped.

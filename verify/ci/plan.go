@@ -26,6 +26,8 @@ var (
 const (
 	// headroom is the cores that a timed job gets for each that it keeps busy on average.
 	headroom = 1.5
+	// leastCores is what a timed job gets however little it uses on average, since its use comes in bursts.
+	leastCores = 2
 	// testsAtOnce bounds a process's parallel tests, many of which run a cluster and a database.
 	testsAtOnce = 3
 )
@@ -40,7 +42,7 @@ type planner struct {
 
 func (p *planner) add(j job) *job {
 	j.expected = cmp.Or(j.expected, p.times[j.name], usage{wall: sliceSeconds, cpu: sliceSeconds})
-	j.cores = max(j.cores, 1, headroom*j.expected.cpu/j.expected.wall)
+	j.cores = max(j.cores, leastCores, headroom*j.expected.cpu/j.expected.wall)
 	p.jobs = append(p.jobs, &j)
 	return &j
 }
@@ -52,19 +54,20 @@ func (p *planner) script(function string, class class, needs ...*job) *job {
 }
 
 func (p *planner) plan() ([]*job, error) {
-	installed := p.script("install", timed)
-	forLibraries := p.script("install_for_libraries", timed, installed)
+	installed := p.script("install", preparing)
+	forLibraries := p.script("install_for_libraries", preparing, installed)
 	// Tests build programs too, and these two spare each of them from compiling everything.
-	compiled := p.add(job{name: "compile", command: []string{"go", "build", "work"}, class: background})
-	compiledForRace := p.add(job{name: "compile for races", command: strings.Fields("go build -race work"), class: background})
-	helm := p.script("helm", background)
+	compiled := p.add(job{name: "compile", command: []string{"go", "build", "work"}})
+	compiledForRace := p.add(job{name: "compile for races", command: strings.Fields("go build -race work")})
+	helm := p.script("helm", preparing)
 	// Several packages' tests would otherwise build these at the same time, in the same folders.
 	java := p.add(job{name: "build Java", command: []string{"sdk/java/prepare"}, needs: []*job{forLibraries}})
 	typeScript := p.add(job{name: "build TypeScript", command: []string{"sdk/typescript/prepare"}})
 
 	tools := []*job{installed, forLibraries, compiled, java, typeScript}
 	for _, language := range []string{"java", "python", "typescript"} {
-		p.add(job{name: "sdk/" + language, command: []string{"sdk/" + language + "/test"}, needs: tools, cores: 2, first: true})
+		name := "sdk/" + language
+		p.add(job{name: name, command: []string{name + "/test"}, class: timed, needs: tools, first: true})
 	}
 	if err := p.goTests(compiled, compiledForRace, helm, tools); err != nil {
 		return nil, err
@@ -84,7 +87,7 @@ func (p *planner) plan() ([]*job, error) {
 		command: strings.Fields("go run ./verify/mutants -clock virtual"),
 	})
 	p.add(job{
-		name: "planted bugs in real time", needs: tools,
+		name: "planted bugs in real time", class: timed, needs: tools,
 		command: strings.Fields("go run ./verify/mutants -clock real -parallel 3"),
 	})
 	return p.jobs, nil
@@ -107,7 +110,8 @@ func (p *planner) goTests(compiled, compiledForRace, helm *job, tools []*job) er
 		}
 		heavy := without(withoutRace[dir], withRace[dir])
 		if len(heavy) > 0 {
-			s := suite{name: dir + " without races", dir: dir, program: p.build(dir, compiled), needs: tools, named: true}
+			s := suite{name: dir + " without races", dir: dir, class: timed, needs: tools, named: true}
+			s.program = p.build(dir, compiled)
 			switch dir {
 			case "verify/fleet":
 				s.class, s.needs = background, nil
@@ -121,7 +125,7 @@ func (p *planner) goTests(compiled, compiledForRace, helm *job, tools []*job) er
 		if inVirtualTime.MatchString(dir) {
 			continue
 		}
-		s := suite{name: dir, dir: dir, program: p.build(dir, compiledForRace, "-race"), needs: tools}
+		s := suite{name: dir, dir: dir, class: timed, program: p.build(dir, compiledForRace, "-race"), needs: tools}
 		switch dir {
 		case "verify/lab": // its runs keep to a timetable of a few seconds on the real disk
 			s.class, s.cores = quiet, float64(p.cores)
@@ -202,8 +206,7 @@ func (p *planner) suite(s suite, tests, elsewhere []string) {
 	}
 }
 
-// audit adds each scenario of the audit's sample. One takes about a core, and gets two,
-// since its rules about time allow nothing for a crowded machine.
+// audit adds each scenario of the audit's sample.
 func (p *planner) audit(tools []*job) error {
 	if runtime.GOOS != "linux" {
 		fmt.Println("NOT RUN: the audit, which needs Linux.")
@@ -220,7 +223,7 @@ func (p *planner) audit(tools []*job) error {
 		command: []string{"go", "build", "-o", p.programs + "/", "./verify/audit", "./cmd/keelwright"},
 	})
 	for scenario := range strings.FieldsSeq(string(sample)) {
-		p.add(job{name: "audit " + scenario, needs: []*job{built}, cores: 2, first: true, command: []string{
+		p.add(job{name: "audit " + scenario, class: timed, needs: []*job{built}, first: true, command: []string{
 			filepath.Join(p.programs, "audit"), "-binary", filepath.Join(p.programs, "keelwright"),
 			"-sample", "-run", "^" + scenario + "$",
 		}})
@@ -236,7 +239,10 @@ func (p *planner) etcdBaseline(tools []*job) {
 	if os.Getuid() != 0 {
 		test = append(test, "-exec", "sudo -n")
 	}
-	kernel := p.add(job{name: "verify/lab/kernelnet", command: slices.Concat(test, []string{"./verify/lab/kernelnet"}), needs: tools})
+	kernel := p.add(job{
+		name: "verify/lab/kernelnet", class: timed, needs: tools,
+		command: slices.Concat(test, []string{"./verify/lab/kernelnet"}),
+	})
 	p.add(job{
 		name: "verify/lab with etcd", class: quiet, needs: []*job{kernel},
 		command: slices.Concat(test, []string{"-run", "^TestEtcd", "./verify/lab"}),

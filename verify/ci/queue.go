@@ -6,12 +6,13 @@ import (
 )
 
 // runQueue runs every job whose needs pass. It calls execute on a goroutine of the job's own, and ended on this one.
-func runQueue(jobs []*job, cores float64, execute, ended func(*job)) {
+// Each value from room lets one job with deadlines start.
+func runQueue(jobs []*job, cores float64, room <-chan struct{}, execute, ended func(*job)) {
 	jobs = longestFirst(jobs)
 	done := make(chan *job)
-	for active := 0; ; active-- {
-		for j := next(jobs, cores); j != nil; j = next(jobs, cores) {
-			j.state = running
+	for active, roomy := 0, false; ; {
+		for j := next(jobs, cores, roomy); j != nil; j = next(jobs, cores, roomy) {
+			j.state, roomy = running, roomy && !j.class.hasDeadlines()
 			active++
 			go func() {
 				execute(j)
@@ -21,13 +22,18 @@ func runQueue(jobs []*job, cores float64, execute, ended func(*job)) {
 		if active == 0 {
 			return
 		}
-		j := <-done
-		j.state = passed
-		if j.err != nil {
-			j.state = failed
-			skipDependents(jobs, j)
+		select {
+		case <-room:
+			roomy = true
+		case j := <-done:
+			active--
+			j.state, roomy = passed, false
+			if j.err != nil {
+				j.state = failed
+				skipDependents(jobs, j)
+			}
+			ended(j)
 		}
-		ended(j)
 	}
 }
 
@@ -50,31 +56,37 @@ func longestFirst(jobs []*job) []*job {
 }
 
 // next returns a job that can start now, or nil.
-func next(jobs []*job, cores float64) *job {
-	var taken, inBackground float64
-	timedLeft := false
+func next(jobs []*job, cores float64, roomy bool) *job {
+	var taken, withoutDeadlines float64
+	unstarted, unfinished := quiet, quiet // the earliest class that has such a job
 	for _, j := range jobs {
 		switch {
-		case j.state == running && j.class == background:
-			inBackground++
-		case j.state == running:
+		case j.state == waiting:
+			unstarted = min(unstarted, j.class)
+		case j.state == running && j.class.hasDeadlines():
 			taken += j.cores
+		case j.state == running:
+			withoutDeadlines++
 		}
-		timedLeft = timedLeft || j.class == timed && j.state <= running
+		if j.state <= running {
+			unfinished = min(unfinished, j.class)
+		}
 	}
-	full := false // once a job has to wait for cores, shorter ones may not keep taking them
+	if !roomy && withoutDeadlines == 0 { // half is ours whatever else keeps the machine busy, so that the run ends
+		roomy, cores = true, cores/2
+	}
 	for _, j := range jobs {
 		ready := j.state == waiting && !slices.ContainsFunc(j.needs, func(need *job) bool { return need.state != passed })
 		switch {
-		case !ready, j.class == quiet && timedLeft:
-		case j.class == background:
-			if inBackground < cores { // this bounds their memory
+		case !ready, j.class == timed && unstarted < timed, j.class == quiet && unfinished < quiet:
+		case !j.class.hasDeadlines():
+			if withoutDeadlines < cores { // this bounds their memory
 				return j
 			}
-		case !full && (taken == 0 || taken+j.cores <= cores):
+		case roomy && (taken == 0 || taken+j.cores <= cores):
 			return j
-		default:
-			full = true
+		default: // once a job has to wait for cores, shorter ones may not keep taking them
+			roomy = false
 		}
 	}
 	return nil
