@@ -14,6 +14,9 @@ const (
 	// checkPollInterval is how often a call that has come before the end of the store's check looks again.
 	checkPollInterval = 5 * time.Millisecond
 
+	// shortBatch is the most jobs that take the short path together. They are about what two packets bring.
+	shortBatch = 24
+
 	// evictAfter is how long an interrupted Prepare has to return by itself.
 	evictAfter = 100 * time.Millisecond
 

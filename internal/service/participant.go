@@ -273,12 +273,26 @@ func (p *Participant) step(now time.Duration) time.Duration {
 	p.noteTenure()
 	p.noteChecked()
 	p.answerBareGeneration()
-	if due, busy := p.pool.Supervise(now, p.jobs); busy {
-		next = min(next, due)
-		p.runner.Occupied()
+	return min(next, p.handOver(now))
+}
+
+// handOver gives the pool this turn's jobs, and returns when it next needs a turn.
+//
+// A few jobs for a store that has been quick take the short path: the goroutine that the packet woke runs them and their
+// sync back to back, and one turn afterwards sends the votes. A larger batch may still be arriving, so its sync waits for a turn.
+func (p *Participant) handOver(now time.Duration) time.Duration {
+	short := len(p.jobs) > 0 && len(p.jobs) <= shortBatch && p.cfg.Async == nil && p.pool.IsQuick()
+	if short && slices.ContainsFunc(p.jobs, func(j *Job) bool { return j.kind == prepareJob }) {
+		p.machine.SyncNow()
 	}
-	p.jobs = slices.Delete(p.jobs, 0, len(p.jobs))
-	return next
+	due, busy := p.pool.Supervise(now, p.jobs)
+	if p.jobs = slices.Delete(p.jobs, 0, len(p.jobs)); !busy {
+		return protocol.Never
+	}
+	if p.runner.Occupied(); short {
+		p.runner.Briefly()
+	}
+	return due
 }
 
 // awaitJobs lets the caller close the store after Serve, unless a handler is hung.

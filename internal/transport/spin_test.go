@@ -16,10 +16,15 @@ import (
 
 // The thread that a packet wakes is the one that was in Go's poller. While it runs, an otherwise idle
 // process polls nothing until one of its Go timers is due. So this needs a process that has none.
-func TestTheAlarmRingsWhileABorrowedGoroutineSpins(t *testing.T) {
+func TestTheAlarmRingsWhileABorrowedGoroutineSpins(t *testing.T) { relieveASpinner(t, false) }
+
+// A turn that is to be brief sets no alarm at all.
+func TestABorrowerThatWasToBeBriefIsRelieved(t *testing.T) { relieveASpinner(t, true) }
+
+func relieveASpinner(t *testing.T, brief bool) {
 	const variable, rounds = "KEELWRIGHT_TEST_SPIN", 3
 	if os.Getenv(variable) != "" {
-		spinOnEachPacket(t, rounds)
+		spinOnEachPacket(t, rounds, brief)
 		return
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
@@ -50,7 +55,7 @@ func TestTheAlarmRingsWhileABorrowedGoroutineSpins(t *testing.T) {
 	}
 }
 
-func spinOnEachPacket(t *testing.T, rounds int) {
+func spinOnEachPacket(t *testing.T, rounds int, brief bool) {
 	runtime.GOMAXPROCS(2)
 	var loop atomic.Pointer[transport.Loop]
 	var spinning atomic.Bool
@@ -71,7 +76,9 @@ func spinOnEachPacket(t *testing.T, rounds int) {
 			done <- struct{}{}
 		}):
 			spinning.Store(true)
-			due = now + 2*time.Millisecond
+			if due = now + 2*time.Millisecond; brief {
+				l.Briefly()
+			}
 		default:
 			return transport.Never
 		}

@@ -175,6 +175,27 @@ func TestQuickJobsNeedNoWorkerOfTheirOwn(t *testing.T) {
 	})
 }
 
+func TestAPoolIsQuickOnlyWhileItsBatchesHaveBeen(t *testing.T) {
+	for _, kind := range []bool{prepareJob, syncJob} {
+		withPool(t, func(t *testing.T, s *rig) {
+			s.Lender = new(fakeLender)
+			if s.finish(0, s.job(kind, quick)); !s.IsQuick() {
+				t.Fatal("a quick job was taken for a slow one")
+			}
+			s.finish(3*replaceAfter, s.job(kind, func(context.Context) { time.Sleep(2 * replaceAfter) }))
+			if s.IsQuick() {
+				t.Fatal("a slow job went unnoticed")
+			}
+			for range carefulBatches {
+				s.finish(0, s.job(prepareJob, quick))
+			}
+			if !s.IsQuick() {
+				t.Error("one slow job was never forgotten")
+			}
+		})
+	}
+}
+
 func TestOnlyTheFirstSyncAfterAWakeUpMayHoldTheThread(t *testing.T) {
 	for threads, want := range map[int][]bool{1: {false, false, false}, 2: {false, true, false}} {
 		withPool(t, func(t *testing.T, s *rig) {

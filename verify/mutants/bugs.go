@@ -62,6 +62,9 @@ var basicBugs = []bug{
 	}},
 
 	// Participants.
+	{"sync-covers-later-prepare", "A sync that was asked for ahead counts for a prepare that returned after it began.", []edit{
+		{protocol, "p.Now, p.inSync = now, false", "p.SyncBegan()\np.Now, p.inSync = now, false"},
+	}},
 	{"vote-before-sync", "A participant votes before its prepare is on disk.", []edit{
 		{protocol, "p.unsynced.prepared = append(p.unsynced.prepared, s)", "p.cast(s, protocol.Vote{Prepared: true})"},
 	}},

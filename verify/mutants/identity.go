@@ -190,7 +190,7 @@ var identityBugs = []bug{
 		{protocol, "} else if local.vote != nil && local.vote.Prepared {", "} else if false {"},
 	}},
 	{"vote-before-the-recheck", "A process votes after a failover, before it has been admitted again.", []edit{
-		{protocol, "!p.inSync && !p.Rechecking() &&", "!p.inSync &&"},
+		{protocol, "!p.inSync && !p.Rechecking() {", "!p.inSync {"},
 	}},
 	{"old-server-votes", "A job that ran before a failover, and reports after the check, votes prepared.", []edit{
 		{protocol, "p.failedOverAt = p.Now + 1", ""},

@@ -19,6 +19,7 @@ type participant struct {
 	machine *coreparticipant.Participant
 	word    uint64        // the generation that this life was given
 	spoke   bool          // for its services, in this life
+	began   bool          // a prepare, in this turn
 	hung    []hold        // prepares that end only when they are interrupted
 	freeAt  time.Duration // when it will have done its jobs; see plan.jobTime
 }
@@ -47,6 +48,10 @@ func (p *participant) start() {
 }
 
 func (p *participant) stepped() {
+	if p.w.syncsAhead && p.began {
+		p.began = false
+		p.machine.SyncNow()
+	}
 	if p.w.claims {
 		p.checkServed()
 	}
@@ -93,6 +98,7 @@ func (p *participant) job(delay time.Duration, effect, report func()) {
 func (p *participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, _ uint64, _ *protocol.Span, client string) {
 	w := p.w
 	w.onPrepare(part)
+	p.began = true
 	if p.store.cannotWrite() {
 		p.job(0, func() {}, func() { p.machine.Prepared(p.clock(), part, &protocol.Why{Cause: protocol.Failed}) })
 		return
@@ -178,6 +184,17 @@ func (p *participant) Confirm(part protocol.Part) {
 }
 
 func (p *participant) Sync() {
+	if !p.w.syncsAhead {
+		p.beginSync()
+		return
+	}
+	p.later(p.w.between(10*us, 5*ms), func() { // most prepares have reported by then, and some have not
+		p.machine.SyncBegan()
+		p.beginSync()
+	})
+}
+
+func (p *participant) beginSync() {
 	through := p.store.synced + len(p.store.unsynced)
 	p.awaitDisk(func() {
 		p.job(0, func() { p.store.syncThrough(through) }, func() { p.machine.Synced(p.clock()) })
