@@ -20,6 +20,7 @@ var (
 	// needsQuiet matches the tests that a crowded machine would fail. There a part is so slow that its cost includes
 	// some of the store's periodic work, and a queue of sixteen for one row outlasts a call's eight tries.
 	needsQuiet = regexp.MustCompile(`^(TestAPartOfTwoStatementsCosts|TestCallersWhoWantTheSameRowsAllCommit|` +
+		`TestJoinedReservationsSellEachSlotOnceThroughFaults|` + // a service must restart within a lease
 		`TestLocksAreReleasedInTimeThoughARowHasManyVersions)`) // this one times scans of two million row versions
 )
 
@@ -65,9 +66,9 @@ func (p *planner) plan() ([]*job, error) {
 	typeScript := p.add(job{name: "build TypeScript", command: []string{"sdk/typescript/prepare"}})
 
 	tools := []*job{installed, forLibraries, compiled, java, typeScript}
-	for _, language := range []string{"java", "python", "typescript"} {
+	for _, language := range []string{"java", "python", "typescript"} { // each runs two clusters at once
 		name := "sdk/" + language
-		p.add(job{name: name, command: []string{name + "/test"}, class: timed, needs: tools, first: true})
+		p.add(job{name: name, command: []string{name + "/test"}, class: timed, needs: tools, cores: 6, first: true})
 	}
 	if err := p.goTests(compiled, compiledForRace, helm, tools); err != nil {
 		return nil, err
