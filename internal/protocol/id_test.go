@@ -29,3 +29,23 @@ func TestAnIDIsTooLongForItsClientToFindACollision(t *testing.T) {
 		t.Errorf("%d bits of an id depend on its transaction, so a collision takes 2^%d hashes", n, n/2)
 	}
 }
+
+func TestAnIDThatWasSearchedForCertifiesItsTransaction(t *testing.T) {
+	for _, size := range []int{0, 64, protocol.MaxPayloadBytes} {
+		m := protocol.Submit{
+			Ops:      []protocol.Op{{Service: "port", Payload: make([]byte, size)}, {Service: "vessel"}},
+			Replicas: []protocol.Replica{7, 0},
+		}
+		epoch, seen := protocol.Epoch{Series: 1, Number: 2}, map[protocol.ID]bool{}
+		m.MintUntil(epoch, func(id protocol.ID) bool {
+			if seen[id] {
+				t.Fatalf("%v was offered twice", id)
+			}
+			seen[id] = true
+			return len(seen) == 5
+		})
+		if want := m.Roster().ID(epoch); m.ID != want || !seen[want] {
+			t.Errorf("with %d bytes the id is %v, and an acceptor would compute %v", size, m.ID, want)
+		}
+	}
+}

@@ -28,15 +28,28 @@ func (m *Submit) Roster() Roster {
 }
 
 func appendRoster(r []byte, nonce Nonce, ops []Op, replicas []Replica) Roster {
-	b := append(make([]byte, 0, 1024), nonce[:]...)
+	digest := digestOf(appendContent(make([]byte, 0, 1024), nonce, ops, replicas))
+	return appendNames(append(r, digest[:]...), ops)
+}
+
+// appendContent appends what a roster has the digest of. It begins with the nonce.
+func appendContent(b []byte, nonce Nonce, ops []Op, replicas []Replica) []byte {
+	b = append(b, nonce[:]...)
 	for _, op := range ops {
 		b = append(binary.AppendUvarint(b, uint64(len(op.Payload))), op.Payload...)
 	}
 	for _, replica := range replicas {
 		b = binary.BigEndian.AppendUint64(b, uint64(replica))
 	}
-	sum := sha256.Sum256(b)
-	r = append(r, sum[:len(Digest{})]...)
+	return b
+}
+
+func digestOf(content []byte) Digest {
+	sum := sha256.Sum256(content)
+	return Digest(sum[:])
+}
+
+func appendNames(r []byte, ops []Op) []byte {
 	for _, op := range ops {
 		r = append(binary.AppendUvarint(r, uint64(len(op.Service))), op.Service...)
 	}
@@ -57,6 +70,22 @@ func (r Roster) ID(epoch Epoch) ID {
 // who the participants are without the paper's registrar.
 func Mint(epoch Epoch, nonce Nonce, ops []Op) ID {
 	return appendRoster(make([]byte, 0, 256), nonce, ops, nil).ID(epoch)
+}
+
+// MintUntil gives a transaction an id that is wanted. It counts up from the transaction's nonce, which must be random.
+// A client draws two bits of an id in this way, since every bit is of the hash that acceptors check.
+func (m *Submit) MintUntil(epoch Epoch, wanted func(ID) bool) {
+	content := appendContent(make([]byte, 0, 1024), m.Nonce, m.Ops, m.Replicas)
+	roster := appendNames(make([]byte, len(Digest{}), 256), m.Ops)
+	for {
+		digest := digestOf(content)
+		copy(roster, digest[:])
+		if m.ID = Roster(roster).ID(epoch); wanted(m.ID) {
+			m.Nonce = Nonce(content)
+			return
+		}
+		binary.BigEndian.PutUint64(content, binary.BigEndian.Uint64(content)+1)
+	}
 }
 
 // Services returns the participants of a transaction, or nil if this is not its roster. Like
