@@ -27,6 +27,9 @@ const swampedPause = 400 * time.Millisecond
 // lookupRate is how many more questions than answers a client's lookups may have, while the acceptors queue.
 var lookupRate = flow.Rate{Burst: 256, Interval: 10 * time.Millisecond}
 
+// maxSpareRequests is more than a busy client finishes in one turn.
+const maxSpareRequests = 256
+
 // The window (window.go).
 const (
 	// MaxSubmissions is the most that a client holds, in its window and in line.
