@@ -42,6 +42,19 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 	return c.engine().Commit(ctx, ops...)
 }
 
+// Go is [Client.Commit] for a caller that does not wait. It returns at once, and done is later called, exactly once,
+// with what Commit would have returned. That includes the end of ctx, [Client.Close] and invalid operations.
+// The caller may reuse ops and their payloads as soon as Go returns.
+//
+// done runs on another goroutine, in no particular order, and perhaps beside other callbacks or before Go has returned.
+// It may block, and may call the client. Callbacks whose commits arrive together share a goroutine, and one that is
+// slow holds up the others for about 2 ms. A panic in done ends the program, as in any goroutine.
+//
+// Nothing slows a caller down. If it begins more than the cluster can take, done gets [ErrRefused].
+func (c *Client) Go(ctx context.Context, ops []Op, done func(ID, error)) {
+	c.engine().Go(ctx, ops, done)
+}
+
 // Exec is like [Client.Commit], but returns each service's result, and takes options. The services keep
 // the results as [WithKeyRetention] says, which costs each of them a row.
 func (c *Client) Exec(ctx context.Context, ops []Op, opts ...TxOption) (Result, error) {

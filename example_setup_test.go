@@ -65,10 +65,11 @@ func exampleServices(handler embedded.Handler, services ...string) (clientProfil
 	return c.Client()
 }
 
-// exampleClient starts the services that the first client addresses, and returns its profile.
-func exampleClient() string {
-	return exampleServices(func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }, "vessel", "billing")
-}
+// exampleClient starts the services that the first clients address, and returns their profile.
+var exampleClient = sync.OnceValue(func() string {
+	accept := func(context.Context, *embedded.Tx, keelwright.Request) error { return nil }
+	return exampleServices(accept, "vessel", "billing")
+})
 
 // exampleYard plays a client that asks the first participant twice for one bay, and then ends
 // the context.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelwright/keelwright"
@@ -29,6 +31,36 @@ func Example() {
 	}
 	fmt.Println("committed in both services")
 	// Output: committed in both services
+}
+
+// A program that takes its work from a queue needs no goroutine for each transaction.
+func ExampleClient_Go() {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	client, err := keelwright.Dial(ctx, exampleClient())
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer client.Close()
+
+	var pending sync.WaitGroup
+	var committed atomic.Int64
+	for order := range 100 {
+		payload := fmt.Appendf(nil, "order %d", order)
+		ops := []keelwright.Op{{Service: "vessel", Payload: payload}, {Service: "billing", Payload: payload}}
+		pending.Add(1)
+		client.Go(ctx, ops, func(id keelwright.ID, err error) {
+			defer pending.Done()
+			if err != nil {
+				log.Printf("order %d, transaction %s: %v", order, id, err) // the errors are those of Commit
+				return
+			}
+			committed.Add(1)
+		})
+	}
+	pending.Wait()
+	fmt.Println(committed.Load(), "committed")
+	// Output: 100 committed
 }
 
 // A first participant: a yard that gives each bay to the first transaction that asks for it.

@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
+	machine "github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/setup"
 )
@@ -59,22 +60,35 @@ func (c *Client) checkBacklog() error {
 	return noTurn()
 }
 
-// begin draws nonces until the id says whether the transaction has results, and whether it spans shards. That takes four on average.
-func (c *Client) begin(ctx context.Context, m protocol.Submit, results bool, avoid protocol.GroupID) (*Transaction, error) {
+func (c *Client) begin(
+	ctx context.Context, m protocol.Submit, results bool, avoid protocol.GroupID,
+) (*Transaction, error) {
+	coordinator, err := c.choose(ctx, m.Retries, avoid)
+	if err != nil {
+		return nil, err
+	}
+	mint(&m, coordinator.Epoch, results)
+	return &Transaction{submit: m, waits: coordinator.WaitStats}, nil
+}
+
+func (c *Client) choose(ctx context.Context, retries uint8, avoid protocol.GroupID) (Candidate, error) {
 	if c.conn.Closed() {
-		return nil, errClosed
+		return Candidate{}, errClosed
 	}
-	coordinator, refusal := c.conn.Choose(ctx, m.Retries, avoid)
+	coordinator, refusal := c.conn.Choose(ctx, retries, avoid)
 	if refusal != nil {
-		return nil, &api.RefusedError{Cause: publicCause(refusal.Why.Cause), RetryAfter: refusal.RetryAfter}
+		return Candidate{}, &api.RefusedError{Cause: publicCause(refusal.Why.Cause), RetryAfter: refusal.RetryAfter}
 	}
-	t := &Transaction{submit: m, waits: coordinator.WaitStats}
-	for spans := protocol.SpanShards(m.Ops); ; {
-		crand.Read(t.submit.Nonce[:])
-		if t.submit.ID = t.submit.Roster().ID(coordinator.Epoch); api.HasResults(t.ID()) == results && t.submit.ID.SpansShards() == spans {
-			return t, nil
-		}
-	}
+	return coordinator, nil
+}
+
+// mint gives a transaction an id that says whether it has results, and whether it spans shards.
+func mint(m *protocol.Submit, epoch protocol.Epoch, results bool) {
+	crand.Read(m.Nonce[:])
+	spans := protocol.SpanShards(m.Ops)
+	m.MintUntil(epoch, func(id protocol.ID) bool {
+		return api.HasResults(id.Bytes()) == results && id.SpansShards() == spans
+	})
 }
 
 var errClosed = fmt.Errorf("%w: %w", api.ErrInvalid, api.ErrClosed)
@@ -117,31 +131,36 @@ func (c *Client) submit(ctx context.Context, t *Transaction) error {
 		c.conn.OutwaitPause(ctx, time.Time{}, r.Why.Service) {
 		r, err = c.conn.Submit(ctx, m, t.waits)
 	}
-	switch c.learn(r.Why); {
-	case err != nil:
-		return &api.UnknownError{ID: t.ID(), Err: err}
-	case r.Outcome == protocol.Committed:
+	wasRefused := err == nil && r.Outcome == protocol.Undecided
+	if err = c.errorOf(t.ID(), r, err); err == nil {
 		t.results.Store(r.Results)
-		return nil
-	case r.Outcome == protocol.Aborted && r.Why.Cause == protocol.NoKey:
-		return &api.AbortedError{ID: t.ID(), Cause: api.CauseFailed, Service: r.Why.Service, Reason: r.Why.Reason}
-	case r.Outcome == protocol.Aborted:
-		return &api.AbortedError{ID: t.ID(), Cause: publicCause(r.Why.Cause), Service: r.Why.Service, Reason: r.Why.Reason}
-	case r.Outcome == protocol.Expired:
-		return &api.UnknownError{ID: t.ID(), Err: api.ErrExpired}
-	case r.Why.Cause == protocol.Invalid:
-		err = fmt.Errorf("%w: service %q: %s", api.ErrInvalid, r.Why.Service, printable.String(r.Why.Reason))
-	default:
-		refused := &api.RefusedError{Cause: publicCause(r.Why.Cause), Service: r.Why.Service, RetryAfter: r.RetryAfter}
-		if r.Why.Cause == protocol.Unreachable {
-			refused.Reason = r.Why.Reason
-		}
-		err = refused
-	}
-	if !t.refuse(err) {
+	} else if wasRefused && !t.refuse(err) {
 		return c.submit(ctx, t)
 	}
 	return err
+}
+
+// errorOf returns what the end of a submission means to its caller, and learns from it where shards are.
+func (c *Client) errorOf(id api.ID, r machine.Result, err error) error {
+	switch c.learn(r.Why); {
+	case err != nil:
+		return &api.UnknownError{ID: id, Err: err}
+	case r.Outcome == protocol.Committed:
+		return nil
+	case r.Outcome == protocol.Aborted && r.Why.Cause == protocol.NoKey:
+		return &api.AbortedError{ID: id, Cause: api.CauseFailed, Service: r.Why.Service, Reason: r.Why.Reason}
+	case r.Outcome == protocol.Aborted:
+		return &api.AbortedError{ID: id, Cause: publicCause(r.Why.Cause), Service: r.Why.Service, Reason: r.Why.Reason}
+	case r.Outcome == protocol.Expired:
+		return &api.UnknownError{ID: id, Err: api.ErrExpired}
+	case r.Why.Cause == protocol.Invalid:
+		return fmt.Errorf("%w: service %q: %s", api.ErrInvalid, r.Why.Service, printable.String(r.Why.Reason))
+	}
+	refused := &api.RefusedError{Cause: publicCause(r.Why.Cause), Service: r.Why.Service, RetryAfter: r.RetryAfter}
+	if r.Why.Cause == protocol.Unreachable {
+		refused.Reason = r.Why.Reason
+	}
+	return refused
 }
 
 func publicCause(cause protocol.Cause) api.Cause {

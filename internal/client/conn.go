@@ -10,12 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
 	machine "github.com/keelwright/keelwright/internal/protocol/client"
-	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/setup"
 	"github.com/keelwright/keelwright/internal/shard/routes"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -44,13 +42,16 @@ type Conn struct {
 	wokeAt       atomic.Int64 // and the last one that followed a freeze
 	commits      recentCommits
 	untold       untoldTries
+	callbacks    callbacks
+	spareCalls   sync.Pool
 	closed       chan struct{}
 	close        sync.Once
 
 	// Touched only in the runner's turns.
-	machine *machine.Client
-	caller  *steps.Caller // which wraps it
-	waits   map[protocol.AcceptorID]*WaitStats
+	machine  *machine.Client
+	caller   *steps.Caller // which wraps it
+	waits    map[protocol.AcceptorID]*WaitStats
+	answered []chan struct{} // the callers to wake after this turn
 }
 
 // Dial connects a new Conn, and returns once some acceptor is serving.
@@ -77,8 +78,9 @@ func (c *Conn) Dial(ctx context.Context, s *setup.Setup) error {
 			crowded = crowded || x.coalescing.Load()
 		}
 		c.crowded.Store(crowded)
-		return next
+		return min(next, c.callbacks.tick(now))
 	}
+	n.Endpoint.AfterTurn = c.wakeCallers
 	var err error
 	if c.runner, err = n.Run(ctx, "", p.Acceptors, step); err != nil {
 		return err
@@ -104,6 +106,7 @@ func (c *Conn) Close() (err error) {
 		close(c.closed)
 		c.untold.due.Store(true) // for the last turn
 		err = c.runner.Close()
+		c.callbacks.close()
 	})
 	return err
 }
@@ -123,83 +126,3 @@ func (c *Conn) Full() bool { return c.submissions.Load() >= c.capacity.Load() }
 
 // Backlogged is [machine.Client.Backlogged].
 func (c *Conn) Backlogged() bool { return c.backlogged.Load() }
-
-// Submit sends a transaction, and waits for its outcome or its refusal. An error says why the wait ended without
-// either. The wait is counted in waits, which may be nil.
-func (c *Conn) Submit(ctx context.Context, m protocol.Submit, waits *WaitStats) (machine.Result, error) {
-	began := waits.begin()
-	r, err := c.call(ctx, m)
-	waits.end(began, r.Outcome == protocol.Committed && !m.Again)
-	return r, err
-}
-
-// Lookup waits for a transaction's outcome.
-func (c *Conn) Lookup(ctx context.Context, id protocol.ID) (machine.Result, error) {
-	if _, short := id.Short(); short { // this cluster never knew it
-		return machine.Result{Outcome: protocol.Expired}, nil
-	}
-	r, err := c.call(ctx, protocol.Submit{ID: id})
-	if err == nil && r.Outcome == protocol.Undecided {
-		err = errNoFirstService
-	}
-	return r, err
-}
-
-var errNoFirstService = errors.New("only its first service can tell now, and the acceptors know of no such service: check the id, and the names of the transaction's services")
-
-func (c *Conn) call(ctx context.Context, m protocol.Submit) (machine.Result, error) {
-	if err := ctx.Err(); err != nil {
-		return machine.Result{}, err
-	}
-	for _, op := range m.Ops {
-		if c.Paused(op.Service) {
-			return machine.Result{Why: protocol.WhyPaused(op.Service), RetryAfter: flow.RetryAfterPause}, nil
-		}
-	}
-	if len(m.Ops) > 0 {
-		// What would be refused in the next turn is refused without waiting for it. In a process
-		// that is short of CPU, every goroutine that waits makes that turn later still.
-		defer c.submissions.Add(-1)
-		if c.submissions.Add(1) > c.capacity.Load() && !m.Again && !m.HoldsLocks() {
-			return machine.Overloaded, nil
-		}
-	}
-	done := make(chan machine.Result, 1)
-	id := m.ID
-	call := &machine.Call{Submit: m, MaxWait: maxWait(ctx), Done: func(r machine.Result) {
-		if r.Outcome == protocol.Committed {
-			c.commits.add(id)
-		}
-		done <- r
-	}}
-	c.runner.Prompt(c.crowded.Load(), func(now time.Duration) { c.machine.Start(now, call) })
-	select {
-	case r := <-done:
-		return r, nil
-	case <-c.closed:
-		return machine.Result{}, api.ErrClosed
-	case <-ctx.Done():
-	}
-	// If the transaction is still waiting here, a refusal tells the caller more than ErrUnknown does.
-	withdrawn := make(chan struct{})
-	c.runner.Do(func(time.Duration) { c.machine.Withdraw(call); close(withdrawn) })
-	select {
-	case <-withdrawn:
-	case <-time.After(withdrawalWait):
-	}
-	select {
-	case r := <-done:
-		return r, nil
-	default:
-		return machine.Result{}, ctx.Err()
-	}
-}
-
-// maxWait is how long a transaction may wait out a stall. It leaves time to refuse it before the
-// context ends, since a refusal tells the caller more than ErrUnknown does.
-func maxWait(ctx context.Context) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return time.Until(deadline) / 2
-	}
-	return flow.OutageAfter
-}

@@ -31,8 +31,11 @@ const (
 	fewTries = 16
 )
 
-// Ending a call (conn.go, requests.go).
+// Ending a call (calls.go, callbacks.go, requests.go).
 const (
+	// callbackPatience is how long a callback waits for those before it, which may have blocked.
+	callbackPatience = 2 * time.Millisecond
+
 	// withdrawalWait is how long a call may outlast its context, in a process that is short of CPU.
 	withdrawalWait = 50 * time.Millisecond
 

@@ -92,6 +92,15 @@ func (c *Conn) Choose(ctx context.Context, retries uint8, avoid protocol.GroupID
 	return pick(m.candidates), nil
 }
 
+// chooseAtOnce is Choose for a first try, unless that would wait.
+func (c *Conn) chooseAtOnce() (_ Candidate, ok bool) {
+	candidates := c.coordinators.Load().candidates
+	if len(candidates) == 0 || c.thawing() > 0 {
+		return Candidate{}, false
+	}
+	return pick(candidates), true
+}
+
 // ChooseRelay returns the acceptor that is to pass on a try's steps, unless [pickRelay] finds a better one for a service.
 func (c *Conn) ChooseRelay() (relay protocol.AcceptorID) {
 	if candidates := c.coordinators.Load().candidates; len(candidates) > 0 {
@@ -138,21 +147,21 @@ func (r *WaitStats) setCoalescing(coalescing bool) {
 }
 
 // begin counts a wait, until end. A nil one counts nothing.
-func (r *WaitStats) begin() time.Time {
+func (r *WaitStats) begin() time.Duration {
 	if r != nil {
 		r.waiting.Add(1)
 		r.sinceCommit.Add(1)
 	}
-	return time.Now()
+	return time.Since(processStart)
 }
 
-func (r *WaitStats) end(began time.Time, committed bool) {
+func (r *WaitStats) end(began time.Duration, committed bool) {
 	if r == nil {
 		return
 	}
 	if r.waiting.Add(-1); committed {
 		r.sinceCommit.Store(0)
-		r.observe(time.Since(began))
+		r.observe(time.Since(processStart) - began)
 	}
 }
 

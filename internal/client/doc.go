@@ -3,6 +3,7 @@
 //	client.go         beginning, submitting and looking up one transaction
 //	retry.go          when work is tried again
 //	commit.go         one try of Commit
+//	callbacks.go      Go, which is Commit with a callback
 //	run.go            one try of Exec or Run
 //	key.go            idempotency keys
 //	result.go         what is fetched or awaited after a commit
@@ -11,7 +12,8 @@
 //
 // Its [Conn] drives the protocol's client from a socket:
 //
-//	conn.go           dialling, and one submission or lookup
+//	conn.go           dialling, and the turns
+//	calls.go          one submission or lookup
 //	coordinators.go   which acceptor coordinates a new transaction
 //	requests.go       the calls that are made of services before and after a transaction
 //	retry_budget.go   how often work may be tried again after a conflict

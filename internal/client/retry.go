@@ -54,7 +54,10 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 // countedTry makes a try, and makes it again for as long as it only meets an operator's pause or a slot that has moved.
 func (c *Client) countedTry(ctx context.Context, p *plan, retries uint8, avoid protocol.GroupID) (t tried, err error) {
 	for {
-		began := time.Now()
+		began := p.sent.turn.began
+		if p.sent.call == nil {
+			began = time.Now()
+		}
 		p.watch.beginTry(retries)
 		if p.plain {
 			t.ID, t.took, err = c.commitOnce(ctx, p, retries, avoid)

@@ -17,7 +17,7 @@ import (
 type Transaction struct {
 	submit protocol.Submit
 	waits  *WaitStats // of the acceptor that it was begun at; nil if it was unmarshalled
-	isTry  bool       // of Commit, Run or Exec, which wait for a pause themselves
+	isTry  bool       // of a call that tries again, and waits for a pause itself
 
 	// "Refused" promises that nothing will come of a transaction, which is certain only while a
 	// single call has ever had it. So it moves only from fresh to held, and from there to refused
@@ -39,10 +39,12 @@ const (
 func (t *Transaction) ID() api.ID { return t.submit.ID.Bytes() }
 
 // Ops is described at the root package's.
-func (t *Transaction) Ops() []api.Op {
-	ops := make([]api.Op, len(t.submit.Ops))
-	for i, op := range t.submit.Ops {
-		if ops[i] = (api.Op{Service: op.Service, Payload: op.Payload}); t.submit.Replicas != nil {
+func (t *Transaction) Ops() []api.Op { return opsOf(&t.submit) }
+
+func opsOf(m *protocol.Submit) []api.Op {
+	ops := make([]api.Op, len(m.Ops))
+	for i, op := range m.Ops {
+		if ops[i] = (api.Op{Service: op.Service, Payload: op.Payload}); m.Replicas != nil {
 			in, _ := steps.DecodeInstruction(op.Payload) // one that is malformed has no payload
 			ops[i].Payload = in.Payload
 		}

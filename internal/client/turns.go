@@ -60,9 +60,21 @@ func (q *Turns) Take(ctx context.Context, ops []protocol.Op, retries uint8) (_ T
 		}
 		t.cuts = q.limit.Cuts
 	}
+	return q.enter(t), true
+}
+
+// takeAtOnce is Take for a first try, unless tries may have to queue.
+func (q *Turns) takeAtOnce(ops []protocol.Op) (_ Turn, ok bool) {
+	if q.engaged.Load() {
+		return Turn{}, false
+	}
+	return q.enter(Turn{ops: ops}), true
+}
+
+func (q *Turns) enter(t Turn) Turn {
 	q.inFlight.Add(1)
 	t.began = time.Now()
-	return t, true
+	return t
 }
 
 func (q *Turns) concerns(ops []protocol.Op) bool {
