@@ -77,6 +77,15 @@ func TestServicesWithSocketsOfTheirOwnSurviveAKill(t *testing.T) {
 	mustHold(t, small(t, "2s", `{at = "500ms", for = "100ms", do = "kill", target = ["service:all"]}`, "cluster.own_sockets=true"))
 }
 
+func TestBookingsWithCallbacksHoldThroughDeaths(t *testing.T) {
+	t.Parallel()
+	const faults = `
+		{at = "0.3s", for = "0.3s", do = "kill", target = ["acceptor:0"]},
+		{at = "0.8s", for = "0.2s", do = "power-loss", target = ["service:0"]},
+		{at = "1.2s", do = "load", locking = "exclusive"}`
+	mustHold(t, small(t, "2s", faults, "load.call=go"))
+}
+
 func TestARunRecordsEverything(t *testing.T) {
 	t.Parallel()
 	r, out := mustHold(t, small(t, "1s", ""))

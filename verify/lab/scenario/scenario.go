@@ -80,6 +80,7 @@ type Load struct {
 	Work         Duration `toml:"work" json:"work"`
 
 	Style string  `toml:"style" json:"style"`
+	Call  string  `toml:"call" json:"call"`
 	Keyed float64 `toml:"keyed" json:"keyed"` // the share of bookings that have an idempotency key
 	// ReadYourWrites gives the rule "read-your-writes" something to check. It is 0 because those bookings wait
 	// longer, which was not measured by itself. Raise it to test that promise. See journal/steps.md.
@@ -91,6 +92,12 @@ const (
 	Batch   = "batch"   // submitted whole
 	Results = "results" // the same, and each service returns a result
 	Steps   = "steps"   // one service after another, each payload made from the last one's result
+)
+
+// The calls that submit a booking of the style Batch.
+const (
+	CallCommit = "commit" // on a goroutine that waits for it
+	CallGo     = "go"     // with a callback
 )
 
 // Network describes one direction of a link.
@@ -131,6 +138,7 @@ func Default() *Scenario {
 		Load: Load{
 			Rate: 30000, Arrivals: "poisson", Participants: []int{2, 8}, ServiceSkew: 0.9,
 			Keys: 100000, KeySkew: 0.99, Locking: "escrow", PayloadBytes: 64, VoteNo: 0.01, Style: Batch,
+			Call: CallCommit,
 		},
 		Network: Network{LossBurst: 1, UDP: true},
 	}
