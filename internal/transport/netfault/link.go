@@ -26,7 +26,8 @@ type Conditions struct {
 // clock, so a simulator can use it too.
 type Link struct {
 	Conditions
-	rand   *rand.Rand
+	source rand.PCG // these two lie here, and not behind pointers, since a service sends with cold caches
+	rand   rand.Rand
 	losing bool // the last packet was lost
 
 	slotEnd  time.Duration // of the slot in which the last packet was sent
@@ -35,7 +36,10 @@ type Link struct {
 
 // NewLink returns a link whose draws depend only on the two seeds.
 func NewLink(c Conditions, seed1, seed2 uint64) *Link {
-	return &Link{Conditions: c, rand: rand.New(rand.NewPCG(seed1, seed2))}
+	l := &Link{Conditions: c}
+	l.source.Seed(seed1, seed2)
+	l.rand = *rand.New(&l.source)
+	return l
 }
 
 // Fate appends to delays the delay of each copy of the next packet that

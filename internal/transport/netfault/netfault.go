@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/fewmap"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -31,13 +32,13 @@ type Network struct {
 	mu       sync.Mutex
 	fallback Conditions
 	byIP     map[netip.Addr]Conditions
-	links    map[netip.Addr]*Link
+	links    fewmap.Map[netip.Addr, *Link]
 }
 
 // New returns a perfect network for the process at ip. All processes may share
 // a seed: each link draws from a stream of its own.
 func New(ip netip.Addr, seed uint64) *Network {
-	return &Network{ip: ip, seed: seed, born: time.Now(), links: make(map[netip.Addr]*Link)}
+	return &Network{ip: ip, seed: seed, born: time.Now()}
 }
 
 // Env returns the seams to pass to transport.WithEnv. Sockets are bound to the
@@ -64,7 +65,7 @@ func (n *Network) Set(fallback Conditions, byIP map[netip.Addr]Conditions) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.fallback, n.byIP = fallback, maps.Clone(byIP)
-	for ip, link := range n.links {
+	for ip, link := range n.links.All() {
 		link.Conditions = n.conditions(ip)
 	}
 }
@@ -98,12 +99,12 @@ func (n *Network) fate(p transport.Packet, now time.Time, delays []time.Duration
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	link := n.links[to]
+	link := n.links.Get(to)
 	if link == nil {
 		name := fnv.New64a()
 		name.Write([]byte(n.ip.String() + ">" + to.String()))
 		link = NewLink(n.conditions(to), n.seed, name.Sum64())
-		n.links[to] = link
+		n.links.Set(to, link)
 	}
 	if link.NoUDP && !transport.OverTCP(p.Addr) {
 		return delays

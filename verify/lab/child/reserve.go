@@ -75,10 +75,7 @@ func (s *stock) served() keelwright.Store {
 }
 
 func (s asyncStock) StartPrepare(ctx context.Context, req keelwright.Request, done func(error)) {
-	part := req.Part
-	s.mu.Lock()
-	_, found := s.locked[lockOf(part)]
-	s.mu.Unlock()
+	part, found := req.Part, s.holds(req.Part)
 	s.async.StartPrepare(ctx, req, func(err error) {
 		if err == nil {
 			s.mark(lockOf(part), true)

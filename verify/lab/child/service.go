@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/fewmap"
 	"github.com/keelwright/keelwright/store/embedded"
 	"github.com/keelwright/keelwright/verify/lab/history"
 	"github.com/keelwright/keelwright/verify/lab/load"
@@ -30,12 +31,10 @@ type stock struct {
 	store
 	child *child
 
-	mu     sync.Mutex
-	locked map[lock]struct{}
-
-	// recording keeps a lock's events in the order of its marks. An eviction runs beside the handler, and
+	// mu also keeps a lock's events in the order of its marks. An eviction runs beside the handler, and
 	// a release that was recorded before its grant would leave the lock held in the history for good.
-	recording sync.Mutex
+	mu     sync.Mutex
+	locked fewmap.Map[lock, struct{}]
 }
 
 type store interface {
@@ -53,7 +52,7 @@ func lockOf(part keelwright.Part) lock {
 }
 
 func (c *child) serve(ctx context.Context) (err error) {
-	s := &stock{child: c, locked: make(map[lock]struct{})}
+	s := &stock{child: c}
 	if c.setup.Scenario.Cluster.SQL() {
 		s.connect(ctx)
 	} else {
@@ -181,9 +180,7 @@ func (s *stock) take(ctx context.Context, req keelwright.Request, fill func(load
 
 // Prepare releases only a lock of its own making when it fails. A part found in the store is still there.
 func (s *stock) Prepare(ctx context.Context, req keelwright.Request) error {
-	s.mu.Lock()
-	_, found := s.locked[lockOf(req.Part)]
-	s.mu.Unlock()
+	found := s.holds(req.Part)
 	err := s.store.Prepare(ctx, req)
 	if err != nil && !found {
 		s.released(req.Part)
@@ -217,12 +214,19 @@ func (s *stock) Abort(ctx context.Context, part keelwright.Part) error {
 	return err
 }
 
+func (s *stock) holds(part keelwright.Part) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, found := s.locked.Lookup(lockOf(part))
+	return found
+}
+
 // granted records a lock, and reports whether it is a new one.
 func (s *stock) granted(part keelwright.Part) bool {
-	s.recording.Lock()
-	defer s.recording.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	l := lockOf(part)
-	isNew := s.mark(l, true)
+	isNew := s.set(l, true)
 	if isNew {
 		s.child.recorder.Lock(l.tx, l.service)
 	}
@@ -230,9 +234,9 @@ func (s *stock) granted(part keelwright.Part) bool {
 }
 
 func (s *stock) released(part keelwright.Part) {
-	s.recording.Lock()
-	defer s.recording.Unlock()
-	if l := lockOf(part); s.mark(l, false) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l := lockOf(part); s.set(l, false) {
 		s.child.recorder.Release(l.tx, l.service)
 	}
 }
@@ -241,14 +245,19 @@ func (s *stock) released(part keelwright.Part) {
 func (s *stock) mark(l lock, held bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before := len(s.locked)
+	return s.set(l, held)
+}
+
+// set is mark for a caller that has mu.
+func (s *stock) set(l lock, held bool) bool {
+	before := s.locked.Len()
 	if held {
-		s.locked[l] = struct{}{}
+		s.locked.Set(l, struct{}{})
 	} else {
-		delete(s.locked, l)
+		s.locked.Delete(l)
 	}
-	s.child.busy.Store(int64(len(s.locked)))
-	return len(s.locked) != before
+	s.child.busy.Store(int64(s.locked.Len()))
+	return s.locked.Len() != before
 }
 
 // RecordFinal records what the store in dir has applied and still holds. Its process must have

@@ -31,8 +31,10 @@ type encoder struct {
 	block []byte // its length is the bytes used
 	last  Time
 	// seen remembers where ids were written. A participant mentions an id four times within
-	// milliseconds, and it is most of a record. Entries are hints, checked before use.
-	seen [1 << 12]uint32
+	// milliseconds, and it is most of a record. Entries are hints, checked before use. Each is an offset, and
+	// above that some bits of the id. The table is small, and those spare a look at an old record, since a
+	// service runs with cold caches.
+	seen [1 << 9]uint32
 }
 
 func (c *encoder) reset(block []byte) { c.block, c.last = block[:headerBytes], 0 }
@@ -46,11 +48,11 @@ func (c *encoder) append(e *Event) {
 	b := append(c.block, byte(e.Kind)<<4|e.value())
 	b = binary.AppendUvarint(b, uint64(e.At-c.last))
 	if e.Kind.hasTx() {
-		seen := &c.seen[key(&e.Tx)%uint64(len(c.seen))]
-		if at := int(*seen); at >= headerBytes && at+idBytes <= len(b) && keelwright.ID(b[at:]) == e.Tx {
+		seen, bits := &c.seen[key(&e.Tx)%uint64(len(c.seen))], uint32(key(&e.Tx))&^(blockBytes-1)
+		if at := int(*seen ^ bits); at >= headerBytes && at+idBytes <= len(b) && keelwright.ID(b[at:]) == e.Tx {
 			b = binary.AppendUvarint(b, uint64(len(b)-at))
 		} else {
-			*seen = uint32(len(b) + 1)
+			*seen = bits | uint32(len(b)+1)
 			b = append(append(b, 0), e.Tx[:]...)
 		}
 	}
