@@ -101,7 +101,7 @@ func (c *Client) shardsThatTookPart(ctx context.Context, id api.ID, service stri
 // laterShardWithPart returns the lowest shard after the first that has applied a part of a commit, if any has.
 func (c *Client) laterShardWithPart(ctx context.Context, id api.ID, service string) (string, error) {
 	for n, shards := 1, 1; ; n++ {
-		table, err := c.conn.Routes.ReadTable(ctx, shard.Name(service, n-1))
+		table, err := c.conn.Routes.AwaitTable(ctx, shard.Name(service, n-1))
 		if err != nil {
 			return "", fmt.Errorf("asking %s for further shards: %w", shard.Name(service, n-1), err)
 		}

@@ -49,22 +49,38 @@ func (rs *Routes) CheckHeirs(ctx context.Context, name string, justCommitted boo
 	}
 }
 
-// awaitTable asks a shard for its table until it gives it, or plainly never will.
+// awaitTable is [Routes.AwaitTable] for a table that may be a little old.
 func (rs *Routes) awaitTable(ctx context.Context, service string, n int, maxAge time.Duration) (*shard.Table, error) {
-	const pause = 10 * MovePoll
-	for ; ; maxAge = min(maxAge, pause) {
-		t, err := rs.read(rs.of(service), service, n, maxAge).wait(ctx)
-		if err == nil {
-			return t, nil
+	t, err := persist(ctx, func() (*shard.Table, error) {
+		reading := rs.read(rs.of(service), service, n, maxAge)
+		maxAge = min(maxAge, tablePause)
+		return reading.wait(ctx)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the part was applied, but a move may have taken its changes, "+
+			"and %s has not said which slots it has: %w", shard.Name(service, n), err)
+	}
+	return t, nil
+}
+
+// AwaitTable asks a shard for its table until it gives it, or plainly never will, or ctx ends.
+func (rs *Routes) AwaitTable(ctx context.Context, name string) (*shard.Table, error) {
+	return persist(ctx, func() (*shard.Table, error) { return rs.ReadTable(ctx, name) })
+}
+
+// tablePause is the time between two questions to a shard that does not give its table.
+const tablePause = 10 * MovePoll
+
+func persist(ctx context.Context, read func() (*shard.Table, error)) (*shard.Table, error) {
+	for {
+		t, err := read()
+		if err == nil || err == ErrNotSharded || err == ErrNoShard || errors.Is(err, api.ErrClosed) {
+			return t, err
 		}
-		if err != ErrNotSharded && err != ErrNoShard && !errors.Is(err, api.ErrClosed) {
-			select {
-			case <-time.After(pause):
-				continue
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
+		select {
+		case <-time.After(tablePause):
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-		return nil, fmt.Errorf("the part was applied, but a move may have taken its changes, and %s has not said which slots it has: %w", shard.Name(service, n), err)
 	}
 }
