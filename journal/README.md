@@ -122,6 +122,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 ## CPU and latency
 
 - [wake-ups](wake-ups.md): Waking threads, and not sending packets, is the cost.
+- [client-calls](client-calls.md): `Client.Go`, and what a blocking call and the lab's clients cost.
 - [run-to-completion](run-to-completion.md): One thread takes a prepare from the packet to the vote.
 - [a-cold-service](a-cold-service.md): What a quiet service pays for each batch, and what made that cheaper.
 - [a-shorter-path](a-shorter-path.md): Fewer allocations, maps and pages for each part, and why that does not halve its cost.

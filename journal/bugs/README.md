@@ -455,6 +455,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [time-201](time-201-a-forgotten-part-barred-force.md) | A part that another service had forgotten could be neither decided nor forced | fixed |
 | [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | the price of an odd group |
 | [check-41](check-41-a-refusal-blames-a-majority-that-is-up.md) | A refusal blames a majority that is up, if none of it knows the id's epoch | fixed |
+| [grow-1](grow-1-await-gave-up-at-a-stalled-shard.md) | `Await` gave up early if a service's first shard stalled | fixed |
 | [check-46](check-46-await-waits-like-a-lookup.md) | `Await` waits for a missing acceptor, though its client was told *committed* | fixed |
 | [outside-1](outside-1-a-restored-store-seen-from-outside.md) | One restored store turned told commits into aborts | fixed |
 | [outside-2](outside-2-sick-replica.md) | Results waited for as long as one replica had lost its database | fixed |
