@@ -189,7 +189,8 @@ func TestEachCallbackIsCalledOnceAndTellsTheTruth(t *testing.T) {
 	committed := int64(0)
 	for one := range told {
 		got := answerOf(ctx, t, one)
-		if got.err == nil || errors.Is(got.err, keelwright.ErrUnknown) && must(other.Lookup(ctx, got.id)) == keelwright.Committed {
+		unknown := errors.Is(got.err, keelwright.ErrUnknown)
+		if got.err == nil || unknown && must(other.Lookup(ctx, got.id)) == keelwright.Committed {
 			committed++
 		}
 	}

@@ -15,7 +15,8 @@ import (
 
 // The first shard has said that it has no part, and then falls silent for ten seconds.
 func TestAwaitWaitsForAStalledShardForAsLongAsItsContextAllows(t *testing.T) {
-	for patience, want := range map[time.Duration]error{30 * time.Second: nil, 5 * time.Second: context.DeadlineExceeded} {
+	wants := map[time.Duration]error{30 * time.Second: nil, 5 * time.Second: context.DeadlineExceeded}
+	for patience, want := range wants {
 		synctest.Test(t, func(t *testing.T) {
 			c, began := new(Client), time.Now()
 			c.conn.Routes.Request = func(context.Context, steps.Outgoing) (steps.Reply, error) {
