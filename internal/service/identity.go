@@ -144,9 +144,9 @@ func (p *Participant) refusal() error {
 	return nil
 }
 
-// verdictWait is how long after a start ordinary statements wait for the acceptors to check the store. It is bounded,
-// since they must run in an outage too. The libraries wait as long for their agent.
-const verdictWait = 2 * time.Second
+// verdictWait is how long after a start ordinary statements wait for the acceptors to check the store. Later ones fail
+// at once, or they would pile up in an outage. The libraries wait as long for their agent.
+const verdictWait = 30 * time.Second
 
 // noteAdmission is called in each turn.
 func (p *Participant) noteAdmission() {
@@ -164,22 +164,25 @@ func (p *Participant) isAdmitted() bool {
 	}
 }
 
-// awaitVerdict is refusal, after a short wait if the service has only just started. It leaves a statement half of its
-// context's time, so that an outage fails none.
+var errNoVerdict = errors.New("nothing was done, since the acceptors have not checked this service's store since it " +
+	"started, and it could be a wrong one or a backup: try again once they can be reached")
+
+// awaitVerdict fails unless the acceptors have admitted the store. Only they know of later work at another, so
+// without them a start on a backup looks exactly like one on the right store.
 func (p *Participant) awaitVerdict(ctx context.Context) error {
-	if p.isAdmitted() {
-		return p.refusal()
+	if !p.isAdmitted() {
+		select {
+		case <-p.admitted:
+		case <-p.ctx.Done():
+		case <-time.After(time.Until(p.verdictBy)):
+		case <-ctx.Done():
+		}
 	}
-	wait := time.Until(p.verdictBy)
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, time.Until(deadline)/2)
+	if err := p.refusal(); err != nil || p.isAdmitted() {
+		return err
 	}
-	select {
-	case <-p.admitted:
-	case <-p.ctx.Done():
-	case <-time.After(wait):
-	case <-ctx.Done():
-		return ctx.Err()
+	if why := p.failovers.awaits.Load(); why != nil {
+		return errors.Join(errNoVerdict, errors.New(why.Error()), ctx.Err())
 	}
-	return p.refusal()
+	return errors.Join(errNoVerdict, ctx.Err())
 }

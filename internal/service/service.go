@@ -49,6 +49,6 @@ func (s *Service) AwaitGuard(ctx context.Context) error {
 	return s.participant.sharding.AwaitGuard(ctx)
 }
 
-// AwaitVerdict comes before any use of the store outside a transaction. It fails if the store has been refused, and
-// just after a start it waits a little to find out.
+// AwaitVerdict comes before any use of the store outside a transaction. It fails unless the acceptors have admitted
+// the store, and just after a start it waits for that.
 func (s *Service) AwaitVerdict(ctx context.Context) error { return s.participant.awaitVerdict(ctx) }

@@ -43,6 +43,15 @@ def value(app: Process, query: Any) -> Any:
     return got[-1]
 
 
+class Starts(Case):
+    def test_a_pool_takes_no_ordinary_statement_until_an_agent_has_admitted_its_database(self) -> None:
+        with patch("keelwright._agent.START_WAIT", 0.1):
+            lost = Process(self, "/no/such.sock")
+        self.assertRaisesRegex(keelwright.UsageError, "no agent has answered", lost.write_plainly, "unchecked")
+        Process(self).write_plainly("admitted")
+        self.assertEqual(notes(), ["admitted"])
+
+
 class Handles(Case):
     def test_a_thread_joins_through_the_handle(self) -> None:
         threads = self.enterContext(ThreadPoolExecutor())

@@ -230,6 +230,7 @@ export class Keelwright {
       } catch (error) {
         this.#problem = describe(link.failure ?? error);
         await link.close();
+        this.#store?.missed();
       }
       if (!this.#closing) await sleep(reconnectPauseMs);
     }

@@ -2,15 +2,12 @@ import { existsSync } from "node:fs";
 
 import { refusal, running } from "./scope.js";
 
-/** How long after a start ordinary statements wait for the agent. It is bounded, since they must run in an outage. */
-const verdictWaitMs = 2_000;
-
-/** Stands in for an agent that has yet to answer. No slot moves from or to a database before it has this function. */
-export const findGuard = "SELECT FROM pg_catalog.pg_proc WHERE proname = 'keelwright_slot_guard'";
+/** How long after a start ordinary statements wait for the agent. Later ones fail at once, or they would pile up. */
+const verdictWaitMs = 30_000;
 
 /** What an agent has said of the database whose pool it borrows. */
 export class Store {
-  /** Is pending until the agent's first answer, by when the acceptors have admitted the store, or for a short wait. */
+  /** Is pending until the agent's first answer, by when the acceptors have admitted the store, or for a while. */
   verdict?: Promise<void>;
   readonly #refusal: string; // a file, which the agent leaves if they refuse it
   #isShard?: boolean; // once the agent has answered
@@ -39,21 +36,29 @@ export class Store {
     this.#answered();
   }
 
-  /** Returns the error for any ordinary statement at a refused store, where a write would be lost. */
+  /** Returns the error for any ordinary statement at a store that may be the wrong one, where a write would be lost. */
   refusal(): Error | undefined {
-    if (!existsSync(this.#refusal)) return;
-    return refusal([], "this is not the service's store, so its agent has stopped, and nothing was done: " +
-      `the agent's log says how to go on, and ${this.#refusal} stays until then`);
+    if (this.#isRefused()) {
+      return refusal([], "this is not the service's store, so its agent has stopped, and nothing was done: " +
+        `the agent's log says how to go on, and ${this.#refusal} stays until then`);
+    }
+    if (this.#isShard !== undefined) return;
+    return refusal([], "nothing was done, since no agent has answered since this program started, and its database " +
+      "could be a wrong one or a backup: see that the agent is running, and can reach the acceptors");
   }
 
-  /** Whether the calling code must first find out by `findGuard` if this is a shard. */
-  get isUnknown(): boolean {
-    return this.#isShard === undefined && running.getStore() !== "outside";
+  #isRefused(): boolean {
+    return existsSync(this.#refusal);
+  }
+
+  /** Follows a failure to reach the agent. One that has been refused is not worth waiting for. */
+  missed(): void {
+    if (this.verdict && this.#isRefused()) this.#answered();
   }
 
   /** Returns the error for a request with no ticket at a shard. It has no key, so its rows may be another shard's. */
-  refusalAtShard(hasGuard = false): Error | undefined {
-    if (!(this.#isShard ?? hasGuard) || running.getStore() === "outside") return;
+  refusalAtShard(): Error | undefined {
+    if (!this.#isShard || running.getStore() === "outside") return;
     return refusal([], "this database is one shard of its service, and this request has no key to show that its rows " +
       "are here, so nothing was done: have the caller make it inside run, with by(); for a local table, or this " +
       "shard's rows alone, use outside()");

@@ -109,3 +109,13 @@ test("a session that the agent ends does not end the process, though the pool ha
   await kw.run((tx) => tx.db.query(insert, ["a"]), applied);
   assert.deepEqual(await notes(), ["a"]);
 });
+
+test("a pool takes no ordinary statement until an agent has admitted its database", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [, pool] = another(t, {}, { socket: "/no/such.sock" });
+  const writing = plainly(insert, ["unchecked"], pool);
+  t.mock.timers.tick(30_000);
+  t.mock.timers.reset();
+  await assert.rejects(writing, { message: /no agent has answered/ });
+  assert.deepEqual(await notes(), []);
+});

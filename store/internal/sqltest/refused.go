@@ -83,41 +83,56 @@ func (d *Dialect) ARefusedStoreTakesNoStatement(t *testing.T, open OpenDB) {
 
 type action = func(context.Context) error
 
-// AFirstStatementAwaitsTheVerdict starts a service on another database than its own, and writes at once.
-// The control is its own database in an outage of the acceptors, where a statement still runs.
+// AFirstStatementAwaitsTheVerdict starts a service on another database than its own, and writes at once, with the
+// acceptors up and then down. The controls are its own database, and a service that was admitted before the outage.
 func (d *Dialect) AFirstStatementAwaitsTheVerdict(t *testing.T, open OpenDB) {
 	cluster, own, other := keelwrighttest.New(t), d.AsService().Database(t), d.AsService().Database(t)
 	profile, err := os.ReadFile(cluster.ServiceProfile("vessel"))
 	Check(t, err)
-	startAndWrite := func(dsn, key string, afterwards func()) error {
-		db, _, err := open(t.Context(), dsn, keelwright.WithProfile(profile))
+	start := func(dsn string) (*sql.DB, *keelwright.Service) {
+		db, service, err := open(t.Context(), dsn, keelwright.WithProfile(profile))
 		Check(t, err)
-		defer db.Close()
-		defer afterwards()
-		ctx, cancel := context.WithTimeout(keelwright.Outside(t.Context()), 2*verdictWait)
+		t.Cleanup(func() { _ = db.Close() }) // which reports a refusal
+		return db, service
+	}
+	write := func(db *sql.DB, key string, patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(keelwright.Outside(t.Context()), patience)
 		defer cancel()
-		_, err = db.ExecContext(ctx, `INSERT INTO counts VALUES ('`+key+`', 1)`)
+		_, err := db.ExecContext(ctx, `INSERT INTO counts VALUES ('`+key+`', 1)`)
 		return err
 	}
-	Check(t, startAndWrite(own.DSN, "first", func() { cluster.Await("vessel") }))
-
-	began := time.Now()
-	err = startAndWrite(other.DSN, "lost", func() {})
-	if errors.Is(err, keelwright.ErrWrongStore) {
-		other.WantTotal(0)
-	} else if err != nil || time.Since(began) < verdictWait { // a slower verdict is like an outage
+	admitted, _ := start(own.DSN)
+	Check(t, write(admitted, "first", time.Minute))
+	wrong, _ := start(other.DSN)
+	if err := write(wrong, "refused", time.Minute); !errors.Is(err, keelwright.ErrWrongStore) {
 		t.Errorf("a write to the wrong database returned %v, want ErrWrongStore", err)
 	}
 
 	for i := range 3 {
 		cluster.StopAcceptor(i)
 	}
-	Check(t, startAndWrite(own.DSN, "in an outage", func() {}))
-	own.WantTotal(2)
-}
+	Check(t, write(admitted, "in an outage", time.Minute))
+	wantUnchecked := func(err error) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), "have not checked") {
+			t.Errorf("a write with no verdict returned %v", err)
+		}
+	}
+	wrong, service := start(other.DSN)
+	wantUnchecked(write(wrong, "unchecked", 2500*time.Millisecond))
+	Check(t, service.Close())
+	wantUnchecked(write(wrong, "never checked", time.Minute))
 
-// verdictWait is what the guide to restoring promises.
-const verdictWait = 2 * time.Second
+	restarted, _ := start(own.DSN)
+	waited := make(chan error, 1)
+	go func() { waited <- write(restarted, "after the outage", time.Minute) }()
+	for i := range 3 {
+		cluster.StartAcceptor(i)
+	}
+	Check(t, <-waited)
+	own.WantTotal(3)
+	other.WantTotal(0)
+}
 
 // serveJoined serves some work over HTTP, and returns the function that calls it.
 func serveJoined(t *testing.T, service *keelwright.Service, work action) action {

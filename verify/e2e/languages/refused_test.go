@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -40,7 +42,27 @@ func (w *world) plainly(language string, a action) (status int, reply string) {
 	return status, reply
 }
 
-// The controls are the same writes before the refusal, after its repair, and with no agent.
+// untilAdmitted restarts those programs with no agent, which is then away for some seconds. Each is sent a request
+// meanwhile, which must not be answered until its agent is back.
+func (w *world) untilAdmitted(request func(language string)) {
+	w.restartAlone()
+	var isAway atomic.Bool
+	var requests sync.WaitGroup
+	isAway.Store(true)
+	for _, language := range []string{"typescript", "python"} {
+		requests.Go(func() {
+			if request(language); isAway.Load() {
+				w.Errorf("%s answered before any agent had admitted its database", language)
+			}
+		})
+	}
+	time.Sleep(2500 * time.Millisecond)
+	isAway.Store(false)
+	w.revive()
+	requests.Wait()
+}
+
+// The controls are the same writes before the refusal, after its repair, and once an admitted agent has gone.
 func TestARefusedDatabaseTakesNoOrdinaryWriteInAnyLanguage(t *testing.T) {
 	w, libraries, taken := newWorld(t), languages[1:], []string{}
 	write := func(when string, want int) {
@@ -80,8 +102,12 @@ func TestARefusedDatabaseTakesNoOrdinaryWriteInAnyLanguage(t *testing.T) {
 	w.revive()
 	write("once admitted again", http.StatusOK)
 	w.kill(agents...)
-	w.restartAlone()
 	write("with no agent", http.StatusOK)
+	w.untilAdmitted(func(language string) {
+		if status, reply := w.plainly(language, action{Do: "add", Text: "at first"}); status != http.StatusOK {
+			t.Errorf("%s answered a write that had waited with status %d and %.200q", language, status, reply)
+		}
+	})
 
 	for _, language := range libraries {
 		var got string

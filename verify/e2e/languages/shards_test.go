@@ -98,10 +98,8 @@ func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
 	}
 
 	w.kill(w.named("%s's agent", languages[1:]...)...)
-	w.restartAlone() // so no agent says that they are shards
-	for _, language := range languages[1:] {
-		w.checkPlainCall(language, keys[1])
-	}
+	w.checkPlainCall("java", keys[1])
+	w.untilAdmitted(func(language string) { w.checkPlainCall(language, keys[1]) })
 }
 
 // checkPlainCall reads a key of the second shard at the first, by a request with no ticket.

@@ -44,26 +44,9 @@ def _borrower(conn: Any) -> Agent | None:
 
 def _at_store(kw: Agent, conn: Any, exchange: Any) -> Any:
     """Returns an exchange with the server, unless the store may not be used so."""
-    kw._check_not_refused()
     if kw._is_shard:
         refuse_at_shard()
-    elif kw._is_shard is None and not is_outside() and _is_idle(conn):  # as it is for a checkout's first exchange
-        return _unless_guarded(conn, exchange)
     return exchange
-
-
-def _is_idle(conn: Any) -> bool:
-    return conn.pgconn.transaction_status == TransactionStatus.IDLE and not conn.pgconn.pipeline_status
-
-
-def _unless_guarded(conn: Any, exchange: Any) -> Generator[Any, Any, Any]:
-    """Stands in for an agent that has yet to answer. No slot moves from or to a database without this function."""
-    error, found = yield from run_sql(conn, "SELECT 1 FROM pg_catalog.pg_proc WHERE proname = 'keelwright_slot_guard'")
-    if error:
-        raise error
-    if found:
-        refuse_at_shard()
-    return (yield from exchange)
 
 
 def _refusing(wait: Any) -> Any:
