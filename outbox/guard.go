@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/shard"
@@ -14,7 +15,7 @@ const guardWait, guardPoll = 15 * time.Second, 50 * time.Millisecond
 
 // guardQueries each give a number.
 type guardQueries struct {
-	lacksGuard  string // is 1 if the database's other tables have a shard's guard, and the outbox has none
+	lacksGuard  string // is 1 if the database may be a shard, and the user sees no guard on the outbox
 	othersSlots string // counts the slots that the shard does not serve. With none it adds no guards
 }
 
@@ -26,14 +27,16 @@ var postgresGuard = guardQueries{
 }
 
 var mariaDBGuard = guardQueries{
-	lacksGuard: `SELECT MAX(event_object_table = 'keelwright_outbox') = 0 FROM information_schema.triggers
-		WHERE event_object_schema = DATABASE() AND trigger_name LIKE 'keelwright_slot_guard_%'`,
+	// These servers hide triggers in silence, so only the slots can show that none is needed.
+	lacksGuard: `SELECT COUNT(*) = 0 FROM information_schema.triggers WHERE event_object_schema = DATABASE()
+		AND event_object_table = 'keelwright_outbox' AND trigger_name LIKE 'keelwright_slot_guard_%'`,
 	othersSlots: fmt.Sprintf(`SELECT COUNT(*) FROM keelwright_claim WHERE k > X'%[1]x0000' AND k < X'%[1]xffff'
 		AND ASCII(SUBSTRING(value, 2)) <> %d`, shard.SlotPrefix, shard.Open),
 }
 
 var errUnguarded = errors.New("this database is a shard, and its service has not yet guarded the new outbox " +
-	"against other shards' events: see that the service is running, read its log, and try again")
+	"against other shards' events, or this user lacks TRIGGER and cannot see that: " +
+	"see that the service is running, read its log, and try again")
 
 // awaitGuard comes before the first lease is made. So no program gets an outbox that is new at a shard until it is
 // guarded, whoever made the table, and one that has been opened before never waits.
@@ -45,8 +48,10 @@ func (s session) awaitGuard(ctx context.Context) error {
 		if lacks, err := s.number(ctx, s.guard.lacksGuard); lacks == 0 || err != nil {
 			return err
 		}
-		if others, err := s.number(ctx, s.guard.othersSlots); err != nil {
-			return fmt.Errorf("reading the shard's slots, which a new outbox's first Open does: %w", err)
+		if others, err := s.number(ctx, s.guard.othersSlots); err != nil && strings.Contains(err.Error(), noSuchTable) {
+			return nil // no store has been opened here
+		} else if err != nil {
+			return fmt.Errorf("a new outbox's first Open needs SELECT on keelwright_claim, to find a shard: %w", err)
 		} else if others == 0 {
 			return nil
 		}

@@ -39,6 +39,7 @@ func (h *Host) prepare(ctx context.Context, req api.Request, client string) (res
 	if result, err = h.prepareWork(ctx, req, client, in); err == nil {
 		return result, nil
 	}
+	err = h.p.sharding.ExplainVote(err)
 	return "", h.unlessRepeated(ctx, req.Part, err)
 }
 

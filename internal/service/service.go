@@ -44,8 +44,13 @@ func Start(ctx context.Context, s *setup.Setup, cfg ParticipantConfig) (*Service
 // IsShard reports whether the service has other shards, or may have.
 func (s *Service) IsShard() bool { return s.host.IsShard() }
 
-// AwaitGuard comes before a statement outside any transaction. It waits until a new shard has guarded its tables.
+// AwaitGuard comes before a statement outside any transaction. At a shard, it waits until the tables are guarded.
 func (s *Service) AwaitGuard(ctx context.Context) error {
+	if !s.IsShard() {
+		return nil
+	} else if err := s.AwaitVerdict(ctx); err != nil {
+		return err
+	}
 	return s.participant.sharding.AwaitGuard(ctx)
 }
 

@@ -8,7 +8,7 @@
 | --- | --- |
 | Always ask for the privilege. | In MySQL it also lets the service write to a read-only server, and most services have no such code. |
 | Refuse each statement that names such code. | An upgrade would fail on live traffic, and not at `Open`. |
-| The survey asks for it if the service's database has such code. | Chosen. |
+| The survey asks for it if the service's database has such code. | Chosen. Once a database has been opened, only the statements that could reach the code are refused ([case-7003](case-7003-an-administrators-trigger-stops-the-service.md)). |
 
 **What remains.** The survey does not ask for it on account of code in another database, which may be any other service's.
 

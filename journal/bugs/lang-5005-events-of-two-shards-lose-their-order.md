@@ -17,5 +17,5 @@ An event with no key has no order, and passes. So does one whose id has the tag 
 
 **A table that is made after the split.** Its trigger follows within about two seconds, as for any new table, and `Open` used to return at once. An outbox's first `Open` now waits for the trigger, and fails after 15 seconds. It asks the database, so the rule holds for any pool, and for a table that a migration made.
 Only the first waits, which is known by the absence of leases, so no restart or upgrade depends on it. To have each shard make the table would give it the wrong owner, in services that may never want it.
-A program that inserts events by its own SQL before any `Open`, or in MySQL opens as a user who can see no triggers, still has those two seconds ([shard-2104](shard-2104-a-later-table-has-no-guard.md)).
+Work and ordinary statements that insert events by their own SQL wait as for any new table ([shard-2104](shard-2104-a-later-table-has-no-guard.md)). MariaDB and MySQL hide triggers in silence, so there the first `Open` goes by the slots. It fails for a user who may not read them, or who sees no guard at a shard (`TestAUserWhoSeesNoTriggersIsGivenNoUnguardedOutbox`).
 `TestAnOutboxThatIsNewAtAShardTakesNoOtherShardsEvent` shows the wait.

@@ -3,8 +3,10 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -38,12 +40,26 @@ func eventGuard(service string) guard {
 	return guard{shardedTable{"keelwright_outbox", "event_key"}, slots, sqlwork.NotOurEvent}
 }
 
+// guards returns those that a shard of that name needs, if their tables exist.
+func (s *Store) guards(name string) (all []guard) {
+	for _, table := range s.sharded {
+		all = append(all, table.rowGuard())
+	}
+	if all == nil {
+		return nil
+	}
+	return append(all, eventGuard(name))
+}
+
+func (g guard) prefix(event string) string {
+	return fmt.Sprintf("%s%.8x", guardPrefix, sha256.Sum256(fmt.Append(nil, g.shardedTable, event)))
+}
+
 // trigger shares a row's slot as the fence does, so that closing the slot waits for the writer.
-func (g guard) trigger(event string) (prefix, statement string) {
-	prefix = fmt.Sprintf("%s%.8x", guardPrefix, sha256.Sum256(fmt.Append(nil, g.shardedTable, event)))
+func (g guard) trigger(event string) (statement string) {
 	// The rest of the name is random, since a table that a migration has renamed keeps its triggers.
 	statement = fmt.Sprintf("CREATE TRIGGER %s_%08x AFTER %s ON %s FOR EACH ROW BEGIN DECLARE found_phase INT;",
-		prefix, rand.Uint32(), event, backquote(g.name))
+		g.prefix(event), rand.Uint32(), event, backquote(g.name))
 	for _, slot := range g.slots[event] {
 		statement += fmt.Sprintf(`
 	IF %[1]s IS NOT NULL THEN
@@ -57,7 +73,7 @@ func (g guard) trigger(event string) (prefix, statement string) {
 	END IF;`, slot, sqlwork.SlotPrefix, shard.Closed, shard.Drained, lockWaitTimeout, sqlwork.Moving,
 			shard.Open, g.notOurs)
 	}
-	return prefix, statement + " END"
+	return statement + " END"
 }
 
 // GuardRows is for [keelwright.Serve].
@@ -67,33 +83,34 @@ func (s *Store) GuardRows(ctx context.Context, name string) error {
 	}
 	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
-	var guards []guard
-	for _, table := range s.sharded {
-		guards = append(guards, table.rowGuard())
-	}
+	guards := s.guards(name)
 	if outboxes, err := sqlwork.ReadRows(ctx, s.outcomes, slotStatements.FindOutbox); err != nil {
 		return err
-	} else if len(outboxes) > 0 {
-		guards = append(guards, eventGuard(name))
+	} else if len(outboxes) == 0 {
+		guards = guards[:len(s.sharded)]
 	}
-	var missing error
+	var declined, missing error // neither keeps the other tables from their guards
 	for _, table := range guards {
-		if err := s.guardTable(ctx, table); isConflict(err) {
+		switch err := s.guardTable(ctx, table); {
+		case isConflict(err):
 			return sqlwork.ErrTableKept
-		} else if isLasting(err) {
-			declined := keelwright.Decline("it cannot add triggers to %s: %v", table.name, err)
-			if n := number(err); n != unknownTable && n != unknownColumn {
-				return declined
+		case isLasting(err):
+			lasting := keelwright.Decline("it cannot add triggers to %s: %v", table.name, err)
+			if n := number(err); n == unknownTable || n == unknownColumn {
+				missing = shard.NothingToGuard{Decline: lasting}
+			} else {
+				declined = lasting
 			}
-			missing = shard.NothingToGuard{Decline: declined}
-		} else if err != nil {
+		case errors.Is(err, keelwright.ErrDeclined):
+			declined = err
+		case err != nil:
 			return err
 		}
 	}
-	if missing == nil {
+	if declined == nil && missing == nil {
 		s.ownsGuards.Store(true)
 	}
-	return missing
+	return cmp.Or(declined, missing)
 }
 
 // isLasting reports whether an error says that a table, a column or a privilege is missing.
@@ -108,10 +125,17 @@ func (s *Store) guardTable(ctx context.Context, table guard) error {
 	has, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT trigger_name, IF(definer = CURRENT_USER(), '', definer) FROM information_schema.triggers
 		WHERE event_object_schema = DATABASE() AND event_object_table = ? AND trigger_name LIKE '`+guardPrefix+`%'`, table.name)
 	isReplaced := func(r shard.Row) bool { return len(r.Value) > 0 && !s.ownsGuards.Load() }
-	for event := range table.slots {
-		prefix, statement := table.trigger(event)
-		if err == nil && !slices.ContainsFunc(has, func(r shard.Row) bool { return strings.HasPrefix(string(r.Key), prefix) && !isReplaced(r) }) {
-			err = s.alter(ctx, statement) // which waits for every transaction that has used the table
+	for _, event := range []string{"INSERT", "UPDATE", "DELETE"} {
+		is := func(r shard.Row) bool { return strings.HasPrefix(string(r.Key), table.prefix(event)) }
+		isKept := func(r shard.Row) bool { return is(r) && !isReplaced(r) }
+		if err != nil || table.slots[event] == nil || slices.ContainsFunc(has, isKept) {
+			continue
+		}
+		if event == "DELETE" && !slices.ContainsFunc(has, is) {
+			err = s.checkNoStrays(ctx, table.shardedTable)
+		}
+		if err == nil {
+			err = s.alter(ctx, table.trigger(event)) // which waits for every transaction that has used the table
 		}
 	}
 	for _, r := range has {
@@ -120,4 +144,96 @@ func (s *Store) guardTable(ctx context.Context, table guard) error {
 		}
 	}
 	return err
+}
+
+func (s *Store) checkNoStrays(ctx context.Context, table shardedTable) error {
+	absent, err := slotStatements.Absent(ctx, s.outcomes)
+	if absent == nil || err != nil {
+		return err
+	}
+	return sqlwork.RefuseStray(s.findRow(ctx, table, absent...))
+}
+
+// listGuards gives each trigger's table and name.
+const listGuards = `SELECT event_object_table, trigger_name FROM information_schema.triggers
+	WHERE event_object_schema = DATABASE() AND trigger_name LIKE '` + guardPrefix + `%'`
+
+// isAmong takes the rows of listGuards.
+func (g guard) isAmong(triggers []shard.Row) bool {
+	for event := range g.slots {
+		if !slices.ContainsFunc(triggers, func(r shard.Row) bool {
+			return strings.EqualFold(string(r.Key), g.name) && strings.HasPrefix(string(r.Value), g.prefix(event))
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// FindUnguarded is for [keelwright.Serve]. A table that lacks its slot's column is still being made.
+func (s *Store) FindUnguarded(ctx context.Context) (string, error) {
+	if len(s.sharded) == 0 {
+		return "", nil
+	}
+	ctx, cancel := s.watch.Bound(ctx)
+	defer cancel()
+	triggers, err := sqlwork.ReadRows(ctx, s.outcomes, listGuards)
+	if err != nil {
+		return "", err
+	}
+	for _, g := range s.guards("") {
+		if g.isAmong(triggers) {
+			continue
+		}
+		if columns, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT '', '' FROM information_schema.columns
+			WHERE table_schema = DATABASE() AND table_name = ? AND column_name = ?`, g.name, g.slot); err != nil {
+			return "", err
+		} else if len(columns) > 0 {
+			if lacks, err := s.lacksASlot(ctx); !lacks {
+				return "", err
+			}
+			return g.name, nil
+		}
+	}
+	return "", nil
+}
+
+func (s *Store) lacksASlot(ctx context.Context) (lacks bool, err error) {
+	err = s.outcomes.QueryRowContext(ctx, s.flavor.impatiently(`SELECT `+slotStatements.LacksASlot())).Scan(&lacks)
+	return lacks, err
+}
+
+// findUnguarded comes before readCode. It goes by the triggers alone, so a table that a migration hides is among them.
+func (r *surveyor) findUnguarded(guards []guard) {
+	var trigger shard.Row
+	var triggers []shard.Row
+	if guards != nil {
+		r.read(listGuards, []any{&trigger.Key, &trigger.Value}, func() { triggers = append(triggers, trigger) })
+	}
+	for _, g := range guards {
+		if !g.isAmong(triggers) {
+			r.code.bar(g.name, writesUnguarded<<onWrite)
+		}
+	}
+}
+
+// checkGuarded comes before the vote, by a survey that is current. See [shard.Unguarded].
+func (t *transaction) checkGuarded(ctx context.Context) error {
+	if !t.store.isShard.Load() {
+		return nil
+	}
+	for statement := range t.statements {
+		if t.survey.judge(statement).stored&writesUnguarded == 0 {
+			continue
+		}
+		if lacks, err := t.store.lacksASlot(ctx); !lacks {
+			return err
+		}
+		table, err := t.store.FindUnguarded(ctx) // the survey also counts those that do not exist, as an outbox may never
+		if table != "" {
+			return shard.Unguarded(table)
+		}
+		return err
+	}
+	return nil
 }

@@ -37,23 +37,27 @@ func backquote(name string) string { return "`" + strings.ReplaceAll(name, "`", 
 // FindRow is for [keelwright.Serve].
 func (s *Store) FindRow(ctx context.Context) (string, error) {
 	for _, table := range s.sharded {
-		columns, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT column_name, '' FROM information_schema.columns
-			WHERE table_schema = DATABASE() AND table_name = ? AND (column_key = 'PRI' OR ordinal_position = 1)
-			ORDER BY ordinal_position`, table.name)
-		if err != nil {
-			return "", err
-		}
-		key := "CONCAT_WS(' ', ''"
-		for _, column := range columns {
-			key += ", CAST(" + backquote(string(column.Key)) + " AS BINARY)"
-		}
-		found, err := table.describe().FindRow(ctx, s.outcomes, "SUBSTRING("+key+"), 2)")
+		found, err := s.findRow(ctx, table)
 		unmigrated := number(err) == unknownTable || number(err) == unknownColumn
 		if found != "" || err != nil && !unmigrated {
 			return found, err
 		}
 	}
 	return "", nil
+}
+
+func (s *Store) findRow(ctx context.Context, table shardedTable, slots ...shard.Range) (string, error) {
+	columns, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT column_name, '' FROM information_schema.columns
+		WHERE table_schema = DATABASE() AND table_name = ? AND (column_key = 'PRI' OR ordinal_position = 1)
+		ORDER BY ordinal_position`, table.name)
+	if err != nil {
+		return "", err
+	}
+	key := "CONCAT_WS(' ', ''"
+	for _, column := range columns {
+		key += ", CAST(" + backquote(string(column.Key)) + " AS BINARY)"
+	}
+	return table.describe().FindRow(ctx, s.outcomes, "SUBSTRING("+key+"), 2)", slots...)
 }
 
 func (t shardedTable) describe() sqlwork.Table {

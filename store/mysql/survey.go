@@ -28,6 +28,8 @@ type survey struct {
 	code    code
 	stamp   string // see stampedTables
 
+	anothers error // why a statement that runsAsAnother is refused
+
 	hasLongFormat bool // which is then its risk
 
 	judged      sync.Map // see judge
@@ -125,10 +127,13 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	r.read(`SELECT DATABASE(), CURRENT_USER()`, []any{&r.database, &r.user}, func() {})
 	r.noteRunning(last, s.busyLock("id"))
 	r.checkRequirements()
+	r.code = code{database: r.database, objects: map[string][]*object{}}
+	r.findAnothersCode(last)
 	if s.surveyed.Load() == nil {
 		r.checkMayKeepFormat()
+		r.checkMayUpgrade()
 	}
-	r.checkDefiners()
+	r.findUnguarded(s.guards(""))
 	r.checkEngines()
 	if r.holds(neverSyncs) {
 		r.refuse("the server does not sync its files, so a power cut could lose a vote"+restart, "innodb_flush_method = O_DIRECT")

@@ -17,19 +17,24 @@ import (
 type traits uint32
 
 const (
-	swallows     traits = 1 << iota // go on after a lock time-out, as if it had been the row's fault
-	sharesLocks                     // take a shared lock
-	namesLocks                      // take a named one
-	loadsInBulk                     // see errBulk
-	writes                          // change rows
-	usesSession                     // read a user variable, a temporary table or a PREPARE
-	fillsSession                    // change one of those
-	asksForLast                     // ask for a result of the statement before
-	runsCode                        // be stored code, and so have statements of its own
-	setsAccount                     // change an account by a SET, which commits, and which MariaDB counts like any other
-	asksToShare                     // as sharesLocks, but only where the words for that were seen
-	locksRows                       // lock rows that it does not change
-	isUnread                        // run code that the store cannot read
+	swallows        traits = 1 << iota // go on after a lock time-out, as if it had been the row's fault
+	sharesLocks                        // take a shared lock
+	namesLocks                         // take a named one
+	loadsInBulk                        // see errBulk
+	writes                             // change rows
+	usesSession                        // read a user variable, a temporary table or a PREPARE
+	fillsSession                       // change one of those
+	asksForLast                        // ask for a result of the statement before
+	runsCode                           // be stored code, and so have statements of its own
+	setsAccount                        // change an account by a SET, which commits, and which MariaDB counts like any other
+	asksToShare                        // as sharesLocks, but only where the words for that were seen
+	locksRows                          // lock rows that it does not change
+	isUnread                           // run code that the store cannot read
+	runsAsAnother                      // run code in which the store could not end it; see definers.go
+	writesUnguarded                    // write to a table that lacks a shard's guard
+
+	// byName are those that get a statement refused for a name, which in one of its strings is only data.
+	byName = isUnread | runsAsAnother | writesUnguarded
 
 	// unknown is for code that is built as it runs, or that the store's user may not see.
 	unknown = isUnread | swallows | sharesLocks | locksRows | writes | usesSession | fillsSession | asksForLast | runsCode
@@ -175,6 +180,18 @@ type object struct {
 type code struct {
 	database string // the store's
 	objects  map[string][]*object
+	barred   traits // all that bar has been given, since code that cannot be read may reach any name
+}
+
+func (c code) add(o *object) *object {
+	c.objects[o.name[0]] = append(c.objects[o.name[0]], o)
+	return o
+}
+
+// bar gives a trait for which statements are refused to a name in the store's database.
+func (c *code) bar(name string, trait traits) {
+	c.add(&object{c.database, split(name), trait})
+	c.barred |= (trait | trait>>onWrite) & always
 }
 
 // reached returns the traits of the objects that some SQL names, given the database that it runs in and its own traits.
@@ -202,11 +219,15 @@ func (c code) traitsOf(statement string) (own, stored traits) {
 	}
 	own = ownTraits(statement, w)
 	stored = c.reached(c.database, names, own) & always
-	if stored&^own&isUnread != 0 && !strings.ContainsAny(statement, `\"`) { // a name in its strings is only data, if the sql_mode cannot change which those are
-		stored = stored&^isUnread | c.reached(c.database, wordsOf(withoutStrings(statement)), own)&isUnread
+	// The sql_mode can change which strings those are, if there is a backslash or a double quote.
+	if stored&byName != 0 && own&isUnread == 0 && !strings.ContainsAny(statement, `\"`) {
+		stored = stored&^byName | c.reached(c.database, wordsOf(withoutStrings(statement)), own)&byName
 	}
 	if !utf8.ValidString(statement) && strings.ContainsRune(withoutStrings(statement), utf8.RuneError) {
 		stored |= unknown // a name in another encoding could be any code's
+	}
+	if (own|stored)&isUnread != 0 {
+		stored |= c.barred
 	}
 	// Its strings are anybody's data, and should not get it refused. With a backslash, where they end depends on the sql_mode.
 	if own&^writes != 0 && !w["execute"] && !strings.Contains(statement, `\`) {
@@ -226,7 +247,7 @@ func withoutStrings(statement string) string {
 	return strings.Join(tokens, " ")
 }
 
-// readCode fills in [survey.code].
+// readCode completes [survey.code].
 func (r *surveyor) readCode() {
 	type source struct {
 		*object
@@ -235,11 +256,7 @@ func (r *surveyor) readCode() {
 		kind  string
 	}
 	var sources []source
-	r.code = code{r.database, map[string][]*object{}}
-	add := func(o *object) *object {
-		r.code.objects[o.name[0]] = append(r.code.objects[o.name[0]], o)
-		return o
-	}
+	add := r.code.add
 	add(&object{"sys", split("sys"), runsCode}) // for all of the server's own
 	var kind, database, name, text string
 	for _, query := range []string{

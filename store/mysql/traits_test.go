@@ -33,7 +33,7 @@ func TestATraitIsFoundHoweverItsWordsAreSpelled(t *testing.T) {
 }
 
 func TestOnlyCodeThatIsBuiltOrHiddenCountsAsUnread(t *testing.T) {
-	c := code{"shop", map[string][]*object{}}
+	c := code{database: "shop", objects: map[string][]*object{}}
 	for name, traits := range map[string]traits{
 		"refunds": unknown,
 		"book":    traitsOfText("BEGIN /* prepare and execute the booking */ INSERT INTO jobs SELECT 'execute' FROM DUAL; END"),

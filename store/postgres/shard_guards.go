@@ -5,6 +5,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -20,6 +21,7 @@ type guard struct {
 	name      string // of the trigger, and of its function
 	tables    string // follows FROM, and calls each table c
 	fires     string // follows AFTER, and is a format for the table
+	deletes   bool   // it fires for those too, once the table has no other shard's row; see [sqlwork.RefuseStray]
 	findSlots string // is PL/pgSQL that fills the array slots
 	notOurs   string
 	probe     string // is a format for the table. If that statement fails, the guard would fail every write
@@ -30,9 +32,10 @@ type guard struct {
 const moving = "keelwright.moving"
 
 var rowGuard = guard{
-	name:   "keelwright_slot_guard",
-	tables: shardedTables,
-	fires: `INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+	name:    "keelwright_slot_guard",
+	tables:  shardedTables,
+	deletes: true,
+	fires: `INSERT OR UPDATE ON %s FOR EACH ROW
 		WHEN (current_setting('` + moving + `', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0)`,
 	findSlots: `IF TG_OP <> 'INSERT' THEN
 		slots := array_append(slots, keelwright_slot(OLD)::int);
@@ -93,16 +96,23 @@ func (g guard) isEnabled(modes string) string {
 		AND tgenabled IN (` + modes + `))`
 }
 
+// isWhole is SQL that tells whether the table c counts as guarded. A bit of the trigger's type stands for DELETE.
+func (g guard) isWhole() string {
+	return fmt.Sprintf(`EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '%s'
+		AND tgenabled IN ('O', 'A') AND (tgtype & 8 <> 0) = %t)`, g.name, g.deletes)
+}
+
 // GuardRows is for [keelwright.Serve].
 func (s *Store) GuardRows(ctx context.Context, name string) error {
 	events := eventGuard(name)
-	if declared, err := s.addGuards(ctx, rowGuard); err != nil {
-		return err
+	declared, declined := s.addGuards(ctx, rowGuard)
+	if declined != nil && !errors.Is(declined, keelwright.ErrDeclined) {
+		return declined
 	} else if declared == 0 {
 		return shard.NothingToGuard{Decline: errNoTables}
 	}
 	_, err := s.addGuards(ctx, events)
-	return cmp.Or(err, s.guardReplicaRole(ctx, rowGuard, events))
+	return cmp.Or(declined, err, s.guardReplicaRole(ctx, rowGuard, events))
 }
 
 // guardReplicaRole has the guards run in every session. Only a table's owner can.
@@ -143,30 +153,63 @@ func (s *Store) guardReplicaRole(ctx context.Context, guards ...guard) error {
 	return nil
 }
 
-// addGuards returns how many tables the guard is for.
-func (s *Store) addGuards(ctx context.Context, g guard) (tables int, _ error) {
+// addGuards returns how many tables the guard is for. One that it declines does not keep the others from theirs.
+func (s *Store) addGuards(ctx context.Context, g guard) (tables int, declined error) {
 	var look pgx.Batch
-	var hasFunction bool
 	var unguarded []string
-	look.Queue(`SELECT count(*), to_regprocedure(quote_ident(current_schema()) || '.` + g.name + `()') IS NOT NULL,
-		array_agg(c.oid::regclass::text) FILTER (WHERE NOT ` + g.isEnabled(`'O', 'A'`) + `) FROM ` + g.tables,
-	).QueryRow(func(row pgx.Row) error { return row.Scan(&tables, &hasFunction, &unguarded) })
-	err := s.durably(ctx, &look)
-	for i := 0; i < len(unguarded) && err == nil; i++ { // one at a time, since a writer may take them in another order
-		err = s.addGuard(ctx, g, unguarded[i], hasFunction || i > 0)
+	look.Queue(`SELECT count(*), array_agg(c.oid::regclass::text) FILTER (WHERE NOT ` + g.isWhole() + `)
+		FROM ` + g.tables).QueryRow(func(row pgx.Row) error { return row.Scan(&tables, &unguarded) })
+	if err := s.durably(ctx, &look); err != nil {
+		return 0, err
 	}
-	return tables, err
+	for _, table := range unguarded { // one at a time, since a writer may take them in another order
+		if err := s.addGuard(ctx, g, table); errors.Is(err, keelwright.ErrDeclined) {
+			declined = cmp.Or(declined, err)
+		} else if err != nil {
+			return tables, err
+		}
+	}
+	return tables, declined
 }
 
-func (s *Store) addGuard(ctx context.Context, g guard, table string, hasFunction bool) error {
+func (s *Store) addGuard(ctx context.Context, g guard, table string) error {
 	if _, err := s.outcomes.Exec(ctx, fmt.Sprintf(g.probe, table)); strings.HasPrefix(sqlState(err), "42") {
 		return keelwright.Decline("it cannot guard %s, since keelwright_slot fails "+
 			"under the store's role and search_path: %v", table, err)
 	}
+	if !g.deletes {
+		return s.addTrigger(ctx, g, table, "")
+	}
+	err := s.outsideWork(func(db sqlwork.Querier) error {
+		absent, err := slotStatements.Absent(ctx, db)
+		if absent == nil || err != nil {
+			return err
+		}
+		const itself = ` c.oid = $1::text::regclass`
+		begun, err := sqlwork.ReadRows(ctx, db, `SELECT '', '' FROM pg_class c WHERE`+itself+`
+			AND `+g.isEnabled(`'O', 'A'`), table)
+		if len(begun) == 0 && err == nil {
+			err = s.addTrigger(ctx, g, table, "")
+		}
+		if err != nil {
+			return err
+		}
+		return sqlwork.RefuseStray(findRow(ctx, db, absent, describeTables+` AND`+itself, table))
+	})
+	if sqlState(err) == noPrivilege {
+		return keelwright.Decline("it cannot guard %s until %s has SELECT on that table", table, s.user)
+	} else if err != nil {
+		return err
+	}
+	return s.addTrigger(ctx, g, table, "DELETE OR ")
+}
+
+func (s *Store) addTrigger(ctx context.Context, g guard, table, moreEvents string) error {
 	denied := keelwright.Decline("it cannot guard %s until %s has TRIGGER on that table, and CREATE on the schema %s",
 		table, s.user, s.schema)
-	var allowed bool // the server would ask only once it had locked the table
-	err := s.outcomes.QueryRow(ctx, `SELECT has_table_privilege($1::text, 'TRIGGER')`, table).Scan(&allowed)
+	var allowed, hasFunction bool // the server would ask for the first only once it had locked the table
+	err := s.outcomes.QueryRow(ctx, `SELECT has_table_privilege($1::text, 'TRIGGER'),
+		to_regprocedure(quote_ident(current_schema()) || '.`+g.name+`()') IS NOT NULL`, table).Scan(&allowed, &hasFunction)
 	if err != nil || !allowed {
 		return cmp.Or(err, denied)
 	}
@@ -178,7 +221,7 @@ func (s *Store) addGuard(ctx context.Context, g guard, table string, hasFunction
 	}
 	// Its lock waits for every transaction that has written to the table.
 	alter.Queue(fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s AFTER %s EXECUTE FUNCTION %[1]s()`,
-		g.name, fmt.Sprintf(g.fires, table)))
+		g.name, moreEvents+fmt.Sprintf(g.fires, table)))
 	err = s.durably(ctx, &alter)
 	if sqlState(err) == noPrivilege {
 		return denied

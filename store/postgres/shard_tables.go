@@ -65,14 +65,21 @@ func decodeTables(rows []shard.Row, err error) ([]sqlwork.Table, error) {
 
 // FindRow is for [keelwright.Serve].
 func (s *Store) FindRow(ctx context.Context) (found string, err error) {
-	err = s.outsideWork(func(db sqlwork.Querier) error {
-		rows, err := sqlwork.ReadRows(ctx, db, describeTables)
-		tables, err := decodeTables(rows, err)
-		for i := 0; i < len(tables) && found == "" && err == nil; i++ {
-			found, err = tables[i].FindRow(ctx, db, string(rows[i].Key))
-		}
+	err = s.outsideWork(func(db sqlwork.Querier) (err error) {
+		found, err = findRow(ctx, db, nil, describeTables)
 		return err
 	})
+	return found, err
+}
+
+// findRow looks in the tables that a query describes, for a row of some slots or else of any.
+func findRow(ctx context.Context, db sqlwork.Querier, slots []shard.Range, query string, args ...any) (string, error) {
+	rows, err := sqlwork.ReadRows(ctx, db, query, args...)
+	tables, err := decodeTables(rows, err)
+	var found string
+	for i := 0; i < len(tables) && found == "" && err == nil; i++ {
+		found, err = tables[i].FindRow(ctx, db, string(rows[i].Key), slots...)
+	}
 	return found, err
 }
 

@@ -48,6 +48,7 @@ type Server struct {
 	Client  *keelwright.Client  // nil if the agent submits nothing; dialled with [ClientTrace]
 	Service *keelwright.Service // nil if it takes no part; serves the result of [Server.Store]
 
+	guarded   guardedStore // or nil
 	logger    *slog.Logger
 	scopes    scopes
 	handlers  handlers

@@ -41,6 +41,9 @@ func (h ShardHosts) of(service, number string) string {
 	return ""
 }
 
+// A guardedStore has a statement that the pools of a shard run before any ordinary use.
+type guardedStore interface{ AwaitGuardStatement() string }
+
 // A shardStore is the agent's store where its records can be a shard.
 type shardStore struct {
 	*store
@@ -59,6 +62,14 @@ func (s *shardStore) IsUnused(ctx context.Context) (bool, error) {
 func (s *shardStore) FindRow(ctx context.Context) (string, error) {
 	if open, ok := s.Store.(shard.OpenStore); ok {
 		return open.FindRow(ctx)
+	}
+	return "", nil
+}
+
+// FindUnguarded implements [shard.OpenStore].
+func (s *shardStore) FindUnguarded(ctx context.Context) (string, error) {
+	if open, ok := s.Store.(shard.OpenStore); ok {
+		return open.FindUnguarded(ctx)
 	}
 	return "", nil
 }

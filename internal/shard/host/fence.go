@@ -49,9 +49,8 @@ type Shard struct {
 	told    chan struct{} // closed once they have
 	uses    sync.Map      // from *heldWork to *slotUse
 
-	risen   chan struct{} // wakes KeepSlots when the tenure changes
-	kept    atomic.Bool   // once a round of that has let it be ready
-	guarded atomic.Bool   // see AwaitGuard
+	risen chan struct{} // wakes KeepSlots when the tenure changes, or a table needs a guard
+	kept  atomic.Bool   // once a round of that has let it be ready
 
 	isNew bool // see GuardIfNew
 
@@ -60,8 +59,9 @@ type Shard struct {
 	stamp    atomic.Uint32 // see losses.go
 	wasWhole atomic.Bool   // if its store had no slots when it started
 
-	unfenced unfencedParts
-	guarding lockingChange
+	unfenced    unfencedParts
+	guarding    lockingChange
+	cannotGuard atomic.Pointer[api.Declined] // what the last attempt said, if it was that
 }
 
 // A slotUse is what a shard knows of one open work.
@@ -120,6 +120,10 @@ func (s *Shard) NoteGeneration(generation uint64) {
 	if s.tenure.Swap(generation+1) == 0 {
 		close(s.told)
 	}
+	s.wakeKeeper()
+}
+
+func (s *Shard) wakeKeeper() {
 	select {
 	case s.risen <- struct{}{}:
 	default:
@@ -294,6 +298,9 @@ func (s *Shard) Refence(ctx context.Context, w *heldWork, work func() (api.Work,
 	}
 	if began := w.Tenure.Load(); began != 0 && began != s.tenure.Load() { // it passed the fence before this process heard of a restore
 		return api.ErrWorkEnded
+	}
+	if err := s.checkGuarded(ctx, work); err != nil {
+		return err
 	}
 	use, has := s.uses.Load(w)
 	if !has {

@@ -55,6 +55,10 @@ func (s *Shard) Obey(ctx context.Context, w *heldWork, work api.Work, client str
 		if err := s.guardRows(guardWait); err != nil {
 			return nil, err
 		}
+	case shard.Drain: // a write to a table that is made while every slot is open shares none
+		if err := s.guardNewTable(ctx); err != nil {
+			return nil, err
+		}
 	case shard.Settle: // the backup may be from before the first move
 		if err := s.unfenced.shutOut(s); err != nil {
 			return nil, err

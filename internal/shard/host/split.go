@@ -59,16 +59,6 @@ func (u *unfencedParts) shutOutLocked(s *Shard) error {
 	return err
 }
 
-// guardWait is long enough for an order to see that the guard is there, as it usually is.
-const guardWait = time.Second
-
-var errGuarding = errors.New("it is waiting for the transactions that use its tables, so that it can guard them")
-
-func (s *Shard) guardRows(wait time.Duration) error {
-	guard := func(ctx context.Context) error { return s.store.GuardRows(ctx, s.name) }
-	return s.guarding.attempt(s, guard, wait, errGuarding)
-}
-
 // A lockingChange is one to a store's tables, which waits for the transactions that use them, while new ones wait behind it.
 type lockingChange struct {
 	mu       sync.Mutex

@@ -65,8 +65,6 @@ func (s *Shard) IsKept() bool { return s == nil || s.kept.Load() }
 // newShardWait is how long a statement waits for a new shard's guard.
 const newShardWait = 10 * time.Second
 
-var errUnguarded = errors.New("the statement was not sent, since this new shard cannot refuse the other shards' rows until the acceptors have admitted it, and its tables are guarded")
-
 // GuardIfNew comes before the participant starts, so that the program's other connections cannot write to a new shard. It passes over a store that has
 // been used: if that was given a shard's name by mistake, and is refused, it must not be left with guards that stop all its writers.
 func (s *Shard) GuardIfNew(ctx context.Context) (err error) {
@@ -142,42 +140,6 @@ func (s *Shard) hasHadSlot(ctx context.Context) (bool, error) {
 		r, _ := shard.DecodeRecord(record)
 		return r.Generation > 0
 	}), err
-}
-
-// AwaitGuard comes before a statement outside any transaction. At a shard that has never had a slot, it waits until the tables are guarded.
-// That takes the admission, since [Shard.GuardIfNew] may have passed over the store, or found no table.
-func (s *Shard) AwaitGuard(ctx context.Context) error {
-	if s == nil || s.initial.Shard == 0 || s.guarded.Load() {
-		return nil
-	}
-	if had, err := s.hasHadSlot(ctx); err != nil {
-		return err
-	} else if had {
-		s.guarded.Store(true)
-		return nil
-	}
-	for giveUp := time.After(newShardWait); ; {
-		if s.IsKept() {
-			switch err := s.guardRows(guardWait); {
-			case err == nil:
-				s.guarded.Store(true)
-				return nil
-			case errors.As(err, new(shard.NothingToGuard)): // the statement may be the one that makes the tables
-				return nil
-			case err != errGuarding:
-				return fmt.Errorf("%w: %v", errUnguarded, err) // not wrapped, or a handler that returned it would decline
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(errUnguarded, ctx.Err())
-		case <-s.server.Stopped():
-			return errors.Join(errUnguarded, s.server.Wait())
-		case <-giveUp:
-			return errUnguarded
-		case <-time.After(10 * time.Millisecond):
-		}
-	}
 }
 
 func (k *slotKeeper) round(ctx context.Context) error {

@@ -20,7 +20,8 @@ import keelwright.psycopg
 import keelwright.wsgi
 
 kw = keelwright.Keelwright()
-database = keelwright.psycopg.Database(kw, psycopg_pool.ConnectionPool(URL, open=True, **POOL))
+pool = psycopg_pool.ConnectionPool(URL, open=True, **POOL)
+database = keelwright.psycopg.Database(kw, pool)
 serving = threading.Event()
 connections = httpx.HTTPTransport()
 app = flask.Flask(__name__)
@@ -50,6 +51,9 @@ class Script:
                             words.append(db.execute(action["text"]).fetchall()[0][0])
                         else:
                             db.execute(action["text"])
+                case "outside":  # for verify/e2e/languages
+                    with keelwright.outside(), pool.connection() as db:
+                        db.execute(action["text"])
                 case "commit" | "rollback":
                     with database.connection(self.tx) as db, db.transaction(force_rollback=action["do"] == "rollback"):
                         replace(self, db=db).perform(inner, words)

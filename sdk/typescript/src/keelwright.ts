@@ -220,7 +220,7 @@ export class Keelwright {
         const { pool } = this.#options;
         const connections = pool && Math.min(pool.options.max, 1 << 20); // which may be Infinity
         link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(pool), connections });
-        this.#store?.greeted(Boolean(link.hello.shard));
+        this.#store?.greeted(link.hello);
         if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
         if (!this.#closing) this.#ready = link;
         this.#lost = Infinity;

@@ -1,6 +1,7 @@
 import { existsSync } from "node:fs";
 
 import { refusal, running } from "./scope.js";
+import type { Message } from "./wire.js";
 
 /** How long after a start ordinary statements wait for the agent. Later ones fail at once, or they would pile up. */
 const verdictWaitMs = 30_000;
@@ -9,6 +10,8 @@ const verdictWaitMs = 30_000;
 export class Store {
   /** Is pending until the agent's first answer, by when the acceptors have admitted the store, or for a while. */
   verdict?: Promise<void>;
+  /** At a shard, is a statement that waits until any new table refuses the other shards' rows. */
+  awaitGuard?: string;
   readonly #refusal: string; // a file, which the agent leaves if they refuse it
   #isShard?: boolean; // once the agent has answered
   #answered = (): void => {};
@@ -26,8 +29,9 @@ export class Store {
   }
 
   /** Takes the agent's reply to hello. */
-  greeted(isShard: boolean): void {
-    this.#isShard = isShard;
+  greeted(hello: Message): void {
+    this.#isShard = Boolean(hello.shard);
+    this.awaitGuard = hello.awaitGuard;
     this.#answered();
   }
 

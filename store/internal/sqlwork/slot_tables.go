@@ -3,6 +3,7 @@
 package sqlwork
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,14 +33,30 @@ type Table struct {
 	Referrers        []Referrer
 }
 
-// FindRow is [shard.OpenStore.FindRow] for one table. The key is SQL for a text that tells its rows apart.
-func (t Table) FindRow(ctx context.Context, db Querier, key string) (string, error) {
-	query := fmt.Sprintf(`SELECT %s, '' FROM %s WHERE %s IS NOT NULL LIMIT 1`, key, t.From, t.Slot)
+// FindRow is [shard.OpenStore.FindRow] for one table, or for some of its slots. The key is SQL for a text that tells
+// its rows apart.
+func (t Table) FindRow(ctx context.Context, db Querier, key string, slots ...shard.Range) (string, error) {
+	var ranges []string
+	for _, r := range slots {
+		ranges = append(ranges, within(t.Slot, r))
+	}
+	wanted := cmp.Or(strings.Join(ranges, " OR "), t.Slot+" IS NOT NULL")
+	query := fmt.Sprintf(`SELECT %s, '' FROM %s WHERE %s LIMIT 1`, key, t.From, wanted)
 	rows, err := ReadRows(ctx, db, query)
 	if len(rows) == 0 || err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("the row %.60q in the table %.64q", rows[0].Key, t.Name), nil
+}
+
+// RefuseStray takes what [Table.FindRow] has found in the absent slots of a table that is being guarded. The rest of
+// its guard is there by then, so no more can come. Only deletions still pass, and it does not count as guarded.
+func RefuseStray(row string, err error) error {
+	if row == "" || err != nil {
+		return err
+	}
+	return keelwright.Decline("%s came before its guard, and is another shard's: "+
+		"write it at its key's owner, and delete it here by a plain connection", row)
 }
 
 // RefuseUndeclared returns nil if there are no such tables. It tells how to declare one as sharded, and as local.

@@ -130,6 +130,28 @@ func (s SlotStatements) Read(ctx context.Context, db Querier) ([][]byte, error) 
 	return valuesOf(ReadRows(ctx, db, s.between(slotKey(0), slotKey(shard.Slots), shard.Slots)))
 }
 
+// Absent returns the slots of which the store should have no rows.
+func (s SlotStatements) Absent(ctx context.Context, db Querier) (slots []shard.Range, _ error) {
+	records, err := s.Read(ctx, db)
+	for i, record := range records {
+		slot, last := shard.Slot(i+1), len(slots)-1
+		if r, err := shard.DecodeRecord(record); err != nil {
+			return nil, err
+		} else if r.Phase == shard.Absent && last >= 0 && slots[last].Last == slot-1 {
+			slots[last].Last = slot
+		} else if r.Phase == shard.Absent {
+			slots = append(slots, shard.Range{First: slot, Last: slot})
+		}
+	}
+	return slots, err
+}
+
+// LacksASlot returns SQL that tells whether some slot is not open. Until then a guard has nothing to refuse.
+func (s SlotStatements) LacksASlot() string {
+	return fmt.Sprintf(`EXISTS (SELECT 1 FROM keelwright_claim WHERE k > `+s.Literal+` AND k <= `+s.Literal+`
+		AND SUBSTRING(value FROM 2 FOR 1) <> `+s.Literal+`)`, slotKey(0), slotKey(shard.Slots), []byte{byte(shard.Open)})
+}
+
 // IsUnused is [shard.OpenStore.IsUnused]. The identity is among the floors.
 func IsUnused(ctx context.Context, db Querier) (bool, error) {
 	floors, err := ReadRows(ctx, db, `SELECT series, below FROM keelwright_floor LIMIT 1`)
@@ -181,6 +203,14 @@ func (t SlotTx) Query(ctx context.Context, query string, args ...any) (rows []sh
 		return err
 	})
 	return rows, err
+}
+
+// ReadText is Query for one value, which is all that a borrowed connection can give.
+func (t SlotTx) ReadText(ctx context.Context, query string) (text string, err error) {
+	err = t.Session.useAsStore(ctx, t.Before, func(ctx context.Context, conn *sql.Conn) error {
+		return conn.QueryRowContext(ctx, query).Scan(&text)
+	})
+	return text, err
 }
 
 // ForSlots runs a statement, given its format for a list of keys.

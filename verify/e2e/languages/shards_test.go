@@ -85,6 +85,7 @@ func TestEveryLanguageCanBeAShardAndCallOne(t *testing.T) {
 	for i, language := range languages[1:] {
 		w.checkPlainCall(language, keys[1])
 		w.checkAwait(language, languages[1+(i+1)%3], keys[0])
+		w.checkNewTables(language, keys[0])
 	}
 
 	w.settle()
@@ -111,6 +112,29 @@ func (w *world) checkPlainCall(language, key string) {
 	status, reply := post(action{Do: "value", Text: `SELECT count(*)::text FROM counts WHERE k = '` + key + `'`})
 	if status != http.StatusInternalServerError {
 		w.Errorf("%s answered a plain read of another shard's row with status %d and %q", language, status, reply)
+	}
+}
+
+// checkNewTables makes tables at the first shard, which has slot 1 and a key's, and writes to each at once.
+func (w *world) checkNewTables(language, key string) {
+	ways := map[string]func(statement string) bool{
+		"outside": func(statement string) bool {
+			status, _ := w.plainly(language, action{Do: "outside", Text: statement})
+			return status == http.StatusOK
+		},
+		"inside": func(statement string) bool {
+			ops := []op{{language + "#" + key, encode([]action{{Do: "sql", Text: statement}})}}
+			return w.ask(language, order{Op: "exec", Ops: ops, ReadYourWrites: true}).Error.Kind == ""
+		},
+	}
+	for table, write := range ways {
+		_, err := w.db.Exec(fmt.Sprintf(`CREATE TABLE %s.%s (slot int); CREATE FUNCTION %[1]s.keelwright_slot(%[1]s.%s)
+			RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.slot'`, language, table))
+		w.check(err)
+		if write(fmt.Sprintf(`INSERT INTO %s VALUES (%d)`, table, shard.Slots)) {
+			w.Fatalf("%s wrote another shard's row to a new table, %s a transaction", language, table)
+		}
+		w.eventually(language+" writes its own row", func() bool { return write(`INSERT INTO ` + table + ` VALUES (1)`) })
 	}
 }
 

@@ -17,7 +17,7 @@ from psycopg.pq import TransactionStatus
 
 from ._agent import POLL, Agent
 from ._loan import run_sql
-from ._ordinary import as_library, is_library, is_outside, refuse_at_shard, refuse_unless_ordinary
+from ._ordinary import as_library, is_library, refuse_at_shard, refuse_unless_ordinary
 from ._scope import Ordinary, refuse_in_transaction
 
 NO_HANDLE = "this statement has no handle", "take its connection from db.connection(tx) or db.engine(tx)"
@@ -46,7 +46,18 @@ def _at_store(kw: Agent, conn: Any, exchange: Any) -> Any:
     """Returns an exchange with the server, unless the store may not be used so."""
     if kw._is_shard:
         refuse_at_shard()
-    return exchange
+    return _after(kw._await_guard, conn, exchange) if kw._await_guard and _is_idle(conn) else exchange
+
+
+def _is_idle(conn: Any) -> bool:
+    return conn.pgconn.transaction_status == TransactionStatus.IDLE and not conn.pgconn.pipeline_status
+
+
+def _after(statement: str, conn: Any, exchange: Any) -> Generator[Any, Any, Any]:
+    error, _ = yield from run_sql(conn, statement)
+    if error:
+        raise error
+    return (yield from exchange)
 
 
 def _refusing(wait: Any) -> Any:

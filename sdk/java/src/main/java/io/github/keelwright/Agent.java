@@ -29,6 +29,9 @@ final class Agent {
   /** Whether its database is one shard of a service. */
   volatile boolean isShard;
 
+  /** At a shard, a statement that waits until any new table refuses the other shards' rows. Otherwise it is empty. */
+  volatile String awaitGuard = "";
+
   private final Path socket;
   private final Path refusal; // which the agent leaves if the acceptors refuse its database
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
@@ -90,6 +93,7 @@ final class Agent {
     synchronized (serving) {
       var hello = next.ask(next.hello());
       services = Link.strings(hello.path("services"));
+      awaitGuard = hello.path("awaitGuard").asText();
       isShard = hello.path("shard").asBoolean();
       if (!handlers.isEmpty()) {
         next.ask(serveRequest());

@@ -67,7 +67,7 @@ final class JoiningDataSource implements DataSource {
     if (scope == null) {
       agent.checkNotRefused();
       checkNotRequestAtShard();
-      return new OutsideConnection(agent, plain.getConnection()).wrapper;
+      return forOutside(plain.getConnection());
     } else if (scope.agent != agent) {
       throw GuardedConnection.refuse(scope, "this data source is of another Keelwright than the current transaction");
     }
@@ -81,7 +81,24 @@ final class JoiningDataSource implements DataSource {
     }
     agent.checkNotRefused();
     checkNotRequestAtShard();
-    return new OutsideConnection(agent, plain.getConnection(user, password)).wrapper;
+    return forOutside(plain.getConnection(user, password));
+  }
+
+  private Connection forOutside(Connection taken) throws SQLException {
+    String awaitGuard = agent.awaitGuard;
+    if (!awaitGuard.isEmpty()) {
+      try (var statement = taken.createStatement()) {
+        statement.execute(awaitGuard);
+        if (!taken.getAutoCommit()) {
+          taken.rollback();
+        }
+      } catch (SQLException e) {
+        try (taken) {
+          throw e;
+        }
+      }
+    }
+    return new OutsideConnection(agent, taken).wrapper;
   }
 
   /** A request with no ticket has no key, so its rows may be another shard's. */

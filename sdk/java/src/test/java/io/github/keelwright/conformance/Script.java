@@ -59,6 +59,7 @@ final class Script {
         case "echo" -> words.add(text);
         case "add" -> words.add(jdbc.queryForObject(ADD, String.class, text));
         case "sql" -> jdbc.execute(text);
+        case "outside" -> Scope.outside(() -> jdbc.execute(text)); // for verify/e2e/languages
         case "value" -> words.add(jdbc.queryForObject(text, String.class));
         case "idle" -> Scope.mayDoNothing();
         case "commit" -> inTransaction(inner, words, true);
