@@ -9,7 +9,7 @@ Each new feature and refusal was used beside the others, by ordinary programs, w
 | [case-7001](bugs/case-7001-java-garbled-a-files-name.md) | A wrong file name committed | sealed bodies, and a servlet's parts | fixed |
 | [case-7004](bugs/case-7004-a-handler-made-a-kept-context-new.md) | A write outlasted its abort | older contexts, and the middleware | fixed |
 | [case-7005](bugs/case-7005-tickets-stayed-on-the-old-primary.md) | Joined calls stopped | tickets, and a switchover | fixed |
-| [case-7003](bugs/case-7003-an-administrators-trigger-stops-the-service.md) | A service stopped | the guide's grants, and a migration | open |
+| [case-7003](bugs/case-7003-an-administrators-trigger-stops-the-service.md) | A service stopped | the guide's grants, and a migration | fixed |
 | [case-7006](bugs/case-7006-outside-missed-a-lazy-query.md) | An upgrade step did not work | `outside`, and query builders | fixed |
 | [case-7002](bugs/case-7002-a-stranger-was-told-to-doubt-a-commit.md) | A needless doubt | results' owners, and `ErrCannotTell` | fixed |
 

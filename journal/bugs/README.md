@@ -669,7 +669,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-2101](shard-2101-a-foreign-key-reaches-a-row-that-stays.md) | A foreign key's action changes a row whose slot stays | fixed |
 | [shard-2102](shard-2102-the-first-shards-backup-of-an-emptied-slot.md) | A repair deletes the first shard's backup of a slot that was emptied | fixed |
 | [shard-2103](shard-2103-the-guards-user-is-dropped.md) | Every write fails once the user that made the guard is dropped | fixed |
-| [shard-2104](shard-2104-a-later-table-has-no-guard.md) | A table that is declared after the split has no guard | partly open |
+| [shard-2104](shard-2104-a-later-table-has-no-guard.md) | A table that is declared after the split has no guard | fixed |
 | [shard-2105](shard-2105-a-deletion-outlasts-its-lease.md) | A large deletion outlasts its lease, and is tried for ever | fixed |
 | [shard-2106](shard-2106-the-guard-lacks-a-schema.md) | The guard fails every write if `keelwright_slot` uses another schema | fixed |
 | [sql-1014](sql-1014-a-step-and-a-call-at-two-replicas.md) | With several replicas, a `Run` that makes both a step and a joined call of one service can fail | partly open |
@@ -865,7 +865,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-5002](lang-5002-the-look-for-orphans-read-too-much.md) | The look for orphans ran a table's policies and read its heirs | fixed |
 | [lang-5003](lang-5003-an-escaped-call-and-a-key-at-a-shard.md) | With a key at a later shard, every retry sent an escaped call again | fixed |
 | [lang-5004](lang-5004-a-repeat-confirmed-a-lost-change.md) | Between a shard's restore and its repair, a keyed repeat confirmed a change that no shard had | fixed |
-| [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | partly open |
+| [lang-5005](lang-5005-events-of-two-shards-lose-their-order.md) | After a split, events with one topic and key are published out of order | fixed |
 | [lang-5011](lang-5011-a-bad-key-did-not-fail-the-try.md) | A joined call with a bad shard key was left out, and the rest committed | fixed |
 | [lang-5012](lang-5012-a-shared-prisma-batch-escapes.md) | A shared Prisma client's batch can pass the guard in another request's context | fixed |
 | [lang-5013](lang-5013-an-oversized-request-is-called-escaped.md) | A request that gRPC cannot read is reported as escaped | open |
@@ -906,7 +906,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [record-7001](record-7001-a-slow-mysql-keeps-locks.md) | While an odd group's acceptor is away, a MySQL with slow commits keeps locks for eight seconds | open |
 | [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | fixed |
 | [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | fixed |
-| [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | partly open |
+| [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | fixed |
 | [adopt-7](adopt-7-mysql-crashes-if-it-detaches-votes.md) | With the guide's grants, joined overload crashed MySQL 8.4 | fixed |
 | [core-6001](core-6001-a-zone-lost-its-last-writes.md) | One power cut in a zone turned told commits into aborts | fixed |
 | [check-7101](check-7101-five-answers-presumed-by-luck.md) | After three of six restarted, an epoch's aborts were presumed by luck | fixed |
@@ -935,7 +935,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-7004](core-7004-a-pause-failed-in-an-acceptors-upgrade.md) | A pause failed once while an acceptor was upgraded inside it | open |
 | [case-7001](case-7001-java-garbled-a-files-name.md) | In Java, a joined upload's file name was garbled | fixed |
 | [case-7002](case-7002-a-stranger-was-told-to-doubt-a-commit.md) | A client of another name was told to doubt a commit | fixed |
-| [case-7003](case-7003-an-administrators-trigger-stops-the-service.md) | In MariaDB and MySQL, an administrator's new trigger stops a running service | open |
+| [case-7003](case-7003-an-administrators-trigger-stops-the-service.md) | In MariaDB and MySQL, an administrator's new trigger stops a running service | fixed |
 | [case-7004](case-7004-a-handler-made-a-kept-context-new.md) | A server's handler made a kept context new | fixed |
 | [case-7005](case-7005-tickets-stayed-on-the-old-primary.md) | After a MariaDB or MySQL switchover, joined calls failed until a restart | fixed |
 | [case-7006](case-7006-outside-missed-a-lazy-query.md) | In TypeScript, `outside` did not cover a query builder's query | fixed |
