@@ -26,7 +26,7 @@ const (
 	fillsSession                       // change one of those
 	asksForLast                        // ask for a result of the statement before
 	runsCode                           // be stored code, and so have statements of its own
-	setsAccount                        // change an account by a SET, which commits, and which MariaDB counts like any other
+	setsAccount                        // change an account by a SET, which commits, and MariaDB counts like any other
 	asksToShare                        // as sharesLocks, but only where the words for that were seen
 	locksRows                          // lock rows that it does not change
 	isUnread                           // run code that the store cannot read

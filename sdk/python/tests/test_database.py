@@ -77,13 +77,16 @@ class Handles(Case):
             waiting: list[tuple[Handle, asyncio.Future[Any]]] = []
 
             async def load() -> None:
+                found = []
                 for tx, answer in waiting:
                     try:
                         async with app.db.connection(tx) as conn:
                             rows = await (await conn.execute("SELECT note FROM notes")).fetchall()
-                        answer.set_result(rows)
+                        found.append((answer, rows))
                     except keelwright.UsageError as refused:
                         answer.set_exception(refused)
+                for answer, rows in found:  # only now, or the first could commit before the second had read
+                    answer.set_result(rows)
 
             async def book(tx: keelwright.aio.Transaction, note: str) -> None:
                 await app.write(tx, note)
