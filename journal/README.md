@@ -8,6 +8,8 @@ Good ones to read first are [participants-as-acceptors](participants-as-acceptor
 
 Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrestarted, *shelving* is spilling, *patience* is a maximum wait, *gathering* of messages is coalescing, and a *spare* is a redundant copy.
 
+[where-the-time-goes](where-the-time-goes.md) divides the main job's time, beside the machine's limit, after each big change.
+
 [The bugs](bugs/README.md) have a folder of their own, with a file for each. [cost-of-correctness](cost-of-correctness.md) adds up what their fixes cost.
 
 ## Closing wrong answers by their class

@@ -39,6 +39,22 @@ The largest shares are the planted bugs (4,500 s), `store/mysql` on both servers
 - **A reservation beside two million row versions took 7.2 s** at low priority on a full machine. It is now a quiet job. We suspect a want of CPU, and have not traced it.
 - **One test failed for a real reason** in one run of ten: [the bound on hot rows collapsed](a-failing-store.md).
 
+## On a slower machine
+
+At `832a2110`, CI's own machine took 39 minutes and 52,000 s of CPU, twice ours, and eleven jobs failed. We had planned from recorded times, as if all machines with 32 cores were alike. There the timed jobs alone filled every core. Only the end of its output was kept, so we ran the failed tests again on one core of a busy machine.
+
+| job | what we found |
+| --- | --- |
+| `verify/fleet` | It got 152 s of CPU in 1,740 s, and needs 30 on an idle core. That is when its marked test's own time limit ends. |
+| The move of slots under load | It failed here too, at its limit of three minutes, with no wrong answer. On two cores it takes 27 s. |
+| Joined reservations through faults | It failed 48 times in 75. The restart outlasted the call's lease, so `Run` rightly tried again, and the books were whole. It is now a quiet job. |
+| Three failovers of MySQL | They passed. Two took 37 to 47 s of a minute that includes installing their servers. We suspect the same for all three. |
+| The audit's `sql-failover` | Its own message says that a service queued for a processor 1.15 s a second. |
+| The archive's disk, Python and the reference library | They passed, so their causes are **not traced.** |
+| Java's `LoadTest` | Too few of its bookings committed. Its books were whole. |
+
+Jobs without deadlines now go first. The others get at least two cores each, and beyond half of the machine one starts only while it is measured to be under 55% busy. That gives up the quarter of an hour for a run that passes. The last lines of a run now have each failed job's last complaint.
+
 ## Left to try
 
 - Share one database server among a package's slices. Each of MySQL's 23 starts its own.
