@@ -52,6 +52,7 @@ func (p *Participant) identify() error {
 func (p *Participant) claim() error {
 	ctx := context.WithValue(p.ctx, failoversKey{}, &p.failovers)
 	ctx = context.WithValue(ctx, abortNotesKey{}, &p.aborts)
+	ctx = context.WithValue(ctx, memoryKey{}, p)
 	id, err := p.cfg.Store.Identity(context.WithValue(ctx, verdictsKey{}, &p.verdicts), api.RandomTag())
 	if errors.Is(err, api.ErrWrongStore) {
 		return err
@@ -150,7 +151,8 @@ const verdictWait = 30 * time.Second
 
 // noteAdmission is called in each turn.
 func (p *Participant) noteAdmission() {
-	if !p.isAdmitted() && p.machine.Ready() {
+	if !p.wasAdmitted && p.machine.Ready() {
+		p.wasAdmitted = true
 		close(p.admitted)
 	}
 }

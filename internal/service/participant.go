@@ -98,6 +98,8 @@ type Participant struct {
 	aborts    abortNotes
 	sharding  *host.Shard // nil unless it is a shard
 
+	storeMemory atomic.Pointer[spare.HotLister] // nil unless the store has offered it
+
 	// A store may look most carefully below the floors that it was last given, so no mark comes between a
 	// review's Forget and its Held.
 	forgetting sync.Mutex
@@ -107,17 +109,18 @@ type Participant struct {
 	overdue      overdueParts
 
 	// Touched only in the runner's turns.
-	node      *node.Node
-	machine   *participant.Participant
-	jobs      []*Job // asked for in this turn
-	reusable  []*Job // an empty slice, for the jobs that finish next
-	rosters   spare.Block[byte]
-	spareJobs spare.List[Job]
-	preparing fewmap.Map[protocol.Part, *Job]
-	running   bool // started has been closed
-	draining  bool
-	trouble   storeTrouble
-	stuck     int // as Trace.Stuck was last told
+	node        *node.Node
+	machine     *participant.Participant
+	jobs        []*Job // asked for in this turn
+	reusable    []*Job // an empty slice, for the jobs that finish next
+	rosters     spare.Block[byte]
+	spareJobs   spare.List[Job]
+	preparing   fewmap.Map[protocol.Part, *Job]
+	running     bool // started has been closed
+	wasAdmitted bool // and admitted
+	draining    bool
+	trouble     storeTrouble
+	stuck       int // as Trace.Stuck was last told
 }
 
 // StartParticipant waits for no acceptor. The participant runs until ctx ends, and then finishes what it holds.
@@ -228,6 +231,7 @@ func (p *Participant) step(now time.Duration) time.Duration {
 	if !p.running {
 		<-p.started
 		p.running = true
+		p.runner.KeepWarm(p.listHot)
 	}
 	finished := p.pool.Collect(p.reusable)
 	p.noteFailovers()

@@ -16,6 +16,7 @@ const identityService, identityKey = "\x00store", "identity"
 // Identity implements [keelwright.Store].
 func (db *DB) Identity(ctx context.Context, fresh uint64) (uint64, error) {
 	service.OwnData(ctx)
+	service.OfferMemory(ctx, memory{db})
 	service.OfferVetoes(ctx, db.vetoes)
 	service.FollowVerdicts(ctx, verdicts{db})
 	value, err := db.Get(identityService, identityKey)

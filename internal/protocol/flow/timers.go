@@ -106,3 +106,11 @@ func (s *Timers[T]) Len() int { return len(s.items) }
 
 // Scheduled returns the items in no particular order. The schedule must not change while they are in use.
 func (s *Timers[T]) Scheduled() []T { return s.items }
+
+// Order returns where the items' order is kept, for an owner that fetches its memory ahead of time. first may be nil.
+func (s *Timers[T]) Order() (positions []int32, first *protocol.Time) {
+	if cap(s.heap) > 0 {
+		first = &s.heap[:1][0].due
+	}
+	return s.positions, first
+}

@@ -2,10 +2,15 @@
 
 package direct
 
-import "time"
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/spare"
+)
 
 type writer struct{}
 
 func openWriter(string) *writer                          { return nil }
 func (*writer) write([]byte, int64, time.Duration) error { return errUnsuitable }
 func (*writer) close() error                             { return nil }
+func (*writer) ListHot(*spare.HotSet)                    {}

@@ -1,0 +1,43 @@
+package service
+
+import (
+	"context"
+
+	"github.com/keelwright/keelwright/internal/spare"
+)
+
+type memoryKey struct{}
+
+// OfferMemory is for a store's Identity to call, with its context, if the store's state is in this process.
+// Its ListHot is called in turns, so it must not wait.
+func OfferMemory(ctx context.Context, l spare.HotLister) {
+	if p, ok := ctx.Value(memoryKey{}).(*Participant); ok {
+		p.storeMemory.Store(&l)
+	}
+}
+
+// listHot is called in a turn.
+func (p *Participant) listHot(s *spare.HotSet) {
+	p.node.ListHot(s)
+	spare.Hot(s, p.host.machine)
+	p.machine.ListHot(s)
+	spare.Hot(s, p)
+	spare.Hot(s, &p.node)
+	spare.Hot(s, &p.preparing)
+	spare.Hot(s, &p.failovers)
+	spare.Hot(s, &p.host.machine)
+	spare.Hot(s, &p.host.storeSilent)
+	spare.HotStart(s, p.jobs)
+	spare.HotStart(s, p.reusable)
+	p.spareJobs.ListHot(s)
+	p.rosters.ListHot(s)
+	p.pool.ListHot(s)
+	s.AddBoxed(p.prepareCtx)
+	s.AddBoxed(p.ctx)
+	s.AddBoxed(p.cfg.Store)
+	spare.HotFunc(s, p.cfg.Trace.Vote)
+	spare.HotFunc(s, p.cfg.Trace.Learn)
+	if store := p.storeMemory.Load(); store != nil {
+		(*store).ListHot(s)
+	}
+}

@@ -1,0 +1,6 @@
+//go:build (amd64 || arm64) && gc
+
+package spare
+
+//go:noescape
+func prefetch(lines []uintptr)
