@@ -69,7 +69,7 @@ func (h *host) writeDiary() error {
 	}
 	c := &d.Counters
 	c.Packets, c.Bytes, c.TotalCPU, c.AcceptorCPU = total.Packets, total.Bytes, total.CPU, acceptors.CPU
-	c.ContextSwitches = total.ContextSwitches
+	c.ContextSwitches, c.InnerPackets = total.ContextSwitches, total.InnerPackets
 	d.Machine.DiskStalls = h.diskStalls()
 
 	if n := len(d.Samples); now >= 0 && now < end && (n == 0 || d.Alive.Sub(d.Samples[n-1].At) >= time.Second) {

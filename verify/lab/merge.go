@@ -241,6 +241,7 @@ func (m *merger) addUp() {
 	c, machine, cores := &m.record.Counters, &m.record.Machine, map[string]int{}
 	for _, d := range m.diaries {
 		c.Packets += d.Counters.Packets
+		c.InnerPackets += d.Counters.InnerPackets
 		c.Bytes += d.Counters.Bytes
 		c.AcceptorSyncs += d.Counters.AcceptorSyncs
 		c.ServiceSyncs += d.Counters.ServiceSyncs

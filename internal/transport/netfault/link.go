@@ -28,7 +28,8 @@ type Link struct {
 	Conditions
 	source rand.PCG // these two lie here, and not behind pointers, since a service sends with cold caches
 	rand   rand.Rand
-	losing bool // the last packet was lost
+	sent   uint64 // by a [Network]
+	losing bool   // the last packet was lost
 
 	slotEnd  time.Duration // of the slot in which the last packet was sent
 	slotDraw float64       // that slot is lost if this is below Loss

@@ -76,6 +76,16 @@ func (n *Network) SetClockOffset(d time.Duration) { n.clockOffset.Store(int64(d)
 // Sent counts the packets and UDP payload bytes sent so far, before any loss.
 func (n *Network) Sent() (packets, bytes uint64) { return n.packets.Load(), n.bytes.Load() }
 
+// SentTo counts those of the packets that were for one address.
+func (n *Network) SentTo(ip netip.Addr) (packets uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if link := n.links.Get(ip); link != nil {
+		packets = link.sent
+	}
+	return packets
+}
+
 func (n *Network) listen(addr string) (*net.UDPConn, error) {
 	local, err := net.ResolveUDPAddr("udp", addr)
 	if err != nil {
@@ -106,6 +116,7 @@ func (n *Network) fate(p transport.Packet, now time.Time, delays []time.Duration
 		link = NewLink(n.conditions(to), n.seed, name.Sum64())
 		n.links.Set(to, link)
 	}
+	link.sent++
 	if link.NoUDP && !transport.OverTCP(p.Addr) {
 		return delays
 	}

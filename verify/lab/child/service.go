@@ -119,6 +119,9 @@ func (o oneService) Held(ctx context.Context) ([]keelwright.Part, error) {
 // Identity depends only on the node's name. A store that is wiped then passes for its own earliest backup, and
 // is served on the lab's word, so that the run can show what was lost. Stores with the same one would be taken for one store.
 func (s *stock) Identity(ctx context.Context, _ uint64) (uint64, error) {
+	if s.child.setup.Scenario.Cluster.ShowsParts {
+		keelwright.CountFailovers(ctx, func() uint64 { return 0 })
+	}
 	return s.store.Identity(ctx, uint64(crc32.ChecksumIEEE([]byte(s.child.node.Name)))+1)
 }
 

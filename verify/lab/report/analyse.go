@@ -87,6 +87,7 @@ func (a *analysis) measurements() {
 	c := run.Counters
 	r.PerBooking = PerBooking{
 		Packets:         ratio(float64(c.Packets), r.Offered),
+		OuterPackets:    ratio(float64(c.Packets-min(c.InnerPackets, c.Packets)), r.Offered),
 		Bytes:           ratio(float64(c.Bytes), r.Offered),
 		AcceptorSyncs:   ratio(float64(c.AcceptorSyncs), r.Offered),
 		ServiceSyncs:    ratio(float64(c.ServiceSyncs), r.Offered),

@@ -89,7 +89,8 @@ type Ballots struct {
 
 // PerBooking is the cost of the measured time, divided by the bookings offered in it.
 type PerBooking struct {
-	Packets         float64 `json:"packets"` // that all processes sent, lost ones included
+	Packets         float64 `json:"packets"`       // that all processes sent, lost ones included
+	OuterPackets    float64 `json:"outer_packets"` // those that were not between two acceptors
 	Bytes           float64 `json:"bytes"`
 	AcceptorSyncs   float64 `json:"acceptor_syncs"`
 	ServiceSyncs    float64 `json:"service_syncs"`

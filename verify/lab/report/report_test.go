@@ -103,7 +103,7 @@ func read(t *testing.T, dir, name string) []byte {
 func TestFigures(t *testing.T) {
 	f := newForgery(3)
 	f.run.Faults = []history.Fault{{Do: "slow", Start: at(1000), End: at(2000), Targets: []string{"s7"}}}
-	f.run.Counters = history.Counters{Packets: 6080, Bytes: 304_000, AcceptorSyncs: 152, ServiceSyncs: 608, ContextSwitches: 912,
+	f.run.Counters = history.Counters{Packets: 6080, InnerPackets: 1520, Bytes: 304_000, AcceptorSyncs: 152, ServiceSyncs: 608, ContextSwitches: 912,
 		AcceptorCPU: 304 * 50 * time.Microsecond, TotalCPU: 304 * time.Millisecond}
 	f.run.Samples = []history.Sample{{At: at(500), RSSBytes: 20e6, DiskBytes: 64e6}, {At: at(1500), RSSBytes: 30e6, DiskBytes: 60e6}}
 	f.run.Machine.DiskStalls = []time.Duration{time.Millisecond, 80 * time.Millisecond}
@@ -132,7 +132,7 @@ func TestFigures(t *testing.T) {
 		"lock_ms":             `{"p50":2,"p99":2,"p999":50,"max":50}`,
 		"worst_second_p99_ms": `2`, "longest_gap_ms": `10`, "peak_in_doubt": `2`, "settle_ms": `800`,
 		"ballots":         `{"max":2,"mean":1.5,"transactions":2}`,
-		"per_booking":     `{"packets":20,"bytes":1000,"acceptor_syncs":0.5,"service_syncs":2,"context_switches":3,"acceptor_cpu_us":50,"total_cpu_us":1000}`,
+		"per_booking":     `{"packets":20,"outer_packets":15,"bytes":1000,"acceptor_syncs":0.5,"service_syncs":2,"context_switches":3,"acceptor_cpu_us":50,"total_cpu_us":1000}`,
 		"acceptor_rss_mb": `30`, "acceptor_disk_mb": `64`,
 		"seconds": `[` +
 			`{"offered":101,"committed":100,"failed":0,"told_committed":100,"p50_ms":2,"p99_ms":2,"bystander_p99_ms":2,"in_doubt":2,"acceptor_rss_mb":20,"acceptor_disk_mb":64,"disk_stall_ms":1},` +
