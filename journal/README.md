@@ -41,6 +41,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [a-failover-is-a-start](a-failover-is-a-start.md): A process is admitted afresh when its database fails over, and a move discards what it gives up.
 - [a-mark-covers-commits](a-mark-covers-commits.md): How the loss of a store's last second is noticed, at no cost to a vote.
 - [a-key-is-shown-first](a-key-is-shown-first.md): Why a part that claims a key waits for a majority before it votes.
+- [the-coordinator-lists](the-coordinator-lists.md): How a part gets on a majority's lists with one message from its service, and why routine lists are short.
 - [only-a-mark-covers](only-a-mark-covers.md): The five exceptions that let a lost commit go unnoticed, and the two rules that replaced them.
 - [search-of-marks-sizes-and-shards](search-of-marks-sizes-and-shards.md): A search of that design, of even groups and of the faster paths, and a check of the claimed limits.
 - [search-of-losses-keys-and-pauses](search-of-losses-keys-and-pauses.md): A search of how a loss is noticed, of keys and of pauses.

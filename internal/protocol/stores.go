@@ -93,6 +93,10 @@ type (
 		// These differ for each acceptor.
 		Check  uint32 // rises whenever it wants [Commits]
 		Covers uint64 // it had been told this position before it raised its mark
+		Vetted uint32 // as [Show.Board], for any part with an [UnlistedVote] under this mark
+
+		// That check needs no part that has only been shown, nor one with an UnlistedVote under this mark.
+		Routine bool
 
 		// It reaches too few of this group to [Show] a part. Unlike one that is failing, it can still say what it has applied.
 		InMinority bool
@@ -104,6 +108,7 @@ type (
 		Post    uint32 // the version of the post that it has taken in, and saved
 		Marks   []StoreMark
 		NewDisk bool // its disk began empty, and has yet to be told of every name by all the other members
+		Lists   bool // it would list the participant's parts for a coordinator; see [ListParts]
 	}
 
 	// Commits is one piece of the answer to [Post.Check]: every part that the acceptor knows the participant's services to

@@ -24,14 +24,43 @@ var shownBugs = []bug{
 		{protocol, "c.lastShown(); all {", "c.lastShown(); all && false {"},
 	}},
 	{"superseded-process-shows", "An acceptor lists a part for a process whose successor has had its list.", []edit{
-		{protocol, "!s.mayVote() || !s.has(m.Service) || s.account.shows", "!s.has(m.Service) || s.account.shows"},
-		{protocol, " || m.Board < max(s.newcomerIn, 1) {", " || s.mayVote() && m.Board < max(s.newcomerIn, 1) {"},
+		{protocol, "return s.mayVote() && vetted >=", "return !s.mayVote() || vetted >="},
 	}},
 	{"shown-across-a-failover", "A vote that waits to be shown is sent after a failover, before the check.", []edit{
 		{protocol, "\t\tp.withdrawShowings()\n", ""},
 	}},
 	{"shown-past-a-successor", "An acceptor that missed a takeover lists a part for a process that has not found its successor's mark.", []edit{
-		{protocol, " || m.Board < max(s.newcomerIn, 1) {", " {"},
+		{protocol, " && vetted >= max(s.newcomerIn, 1)", ""},
+	}},
+	{"listed-by-one", "A coordinator counts a vote once one member has listed its part.", []edit{
+		{protocol, "listed := ls.peers.isMajority(v.by);", "listed := v.by != 0;"},
+	}},
+	{"listed-though-refused", "A coordinator takes a member's refusal to list a part for its consent.", []edit{
+		{protocol, "if m.Listed&(1<<i) != 0 {", "if true {"},
+	}},
+	{"listed-for-another-incarnation", "A coordinator counts an answer to a request from before its restart.", []edit{
+		{protocol, "m.Batch.Incarnation != ls.disk.Incarnation() || ", ""},
+	}},
+	{"listed-before-the-sync", "A member tells a coordinator of a listing that is not on disk.", []edit{
+		{protocol, "bd.log.reply(from, answer)", "bd.peers.send(from, answer)"},
+	}},
+	{"listed-under-another-mark", "A member lists a part for a process that now serves from another database.", []edit{
+		{protocol, "return s.post.Own.Writer == writer && s.mayShow", "return s.mayShow"},
+	}},
+	{"listed-past-a-newcomer", "A member lists a part for a process that has not found a newcomer's mark.", []edit{
+		{protocol, "s.mayShow(s.post.Vetted)", "s.mayShow(s.post.Vetted<<8)"},
+	}},
+	{"counted-under-another-mark", "A coordinator counts a vote of a process that has since failed over.", []edit{
+		{protocol, " && v.from.post.Own.Writer == v.Writer {", " {"},
+	}},
+	{"listed-for-a-stranger", "A service has a part listed in a transaction where it has none.", []edit{
+		{protocol, "case p == nil: // it is late", "case p == nil && !m.Prepared: // it is late"},
+	}},
+	{"own-part-unwatched", "A process does not look for its own part, which the routine lists leave out.", []edit{
+		{protocol, "\t\ts.watchFor(part)\n\t\treturn true", "\t\treturn true"},
+	}},
+	{"replicas-part-unlisted", "A routine list leaves out the parts that another replica has voted for.", []edit{
+		{protocol, "case e.shownBy == writer:", "case e.shown():"},
 	}},
 	{"vetoed-doubt-forgotten", "A part that the store may have lost is forgotten once it has been vetoed for long.", []edit{
 		{protocol, " && !p.doubts(s) {", " {"},

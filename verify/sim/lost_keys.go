@@ -9,7 +9,11 @@ import (
 // Where stores claim their names, half of the transactions are taken to claim a key in each. If a store loses such a part and
 // then calls keys free, that transaction must never commit.
 
-const lostKeysFreed = "rival.LostKeysFreed"
+const (
+	lostKeysFreed        = "rival.LostKeysFreed"
+	listedForCoordinator = "rival.ListedForCoordinator"
+	listingsRefused      = "rival.ListingsRefused"
+)
 
 func hasKey(id protocol.ID) bool { return id.Digest[0]%2 == 0 }
 

@@ -12,7 +12,7 @@ func TestSeedsWithRivalStores(t *testing.T) {
 		t.Errorf("%v\nreplay it with: go run ./cmd/keelwright-lab sim --seed %d -v", r.Violation, r.Seed)
 	}
 	sum.Counters[lackedACommit] += loseACommitBetweenMarks(t)
-	for _, name := range []string{rivalsTurnedAway, copiesTurnedAway, namesStolen, lackedAMark, lackedACommit, failovers, keysReplaced, disksWiped, disksRolledBack, groupsRetired} {
+	for _, name := range []string{rivalsTurnedAway, copiesTurnedAway, namesStolen, lackedAMark, lackedACommit, failovers, listedForCoordinator, listingsRefused, keysReplaced, disksWiped, disksRolledBack, groupsRetired} {
 		if sum.Counters[name] == 0 {
 			t.Errorf("%s never happened, so nothing is known of it", name)
 		}

@@ -97,6 +97,11 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 		w.onHeardFromStore(m)
 	}
 	if sender.Role == protocol.RoleAcceptor {
+		if listed, ok := m.(protocol.PartsListed); ok && listed.Listed != 0 {
+			w.count(listedForCoordinator)
+		} else if ok {
+			w.count(listingsRefused)
+		}
 		if floors, ok := m.(protocol.Floors); ok {
 			w.onFloors(sender.Group, floors)
 		}

@@ -18,6 +18,7 @@
 //	bindings.go                       which store has each service's name
 //	marks.go                          which processes have shown that they share that store
 //	commits.go, shown.go              which votes that store must have, beyond its marks
+//	listing.go                        how a coordinator has a part listed before it counts the vote
 //	neighbours.go                     that no service's floors hide the loss of another's, in one store
 //	entrust.go                        how those reach the acceptors that the service can ask
 //	validate.go                       that an id certifies its transaction, and who may submit it

@@ -25,10 +25,15 @@ type Commits struct {
 
 type commit struct {
 	id       protocol.ID
-	shown    bool // by the service, before any vote; see [protocol.Show]
+	shownBy  protocol.SeriesID // not 0 if it was listed before any vote counted; see [protocol.Show]
 	position uint64
 	logged   uint64 // the index of the latest record that has it
 }
+
+// anyWriter stands for a process whose mark is not known. It is no mark itself.
+const anyWriter protocol.SeriesID = 1
+
+func (e *commit) shown() bool { return e.shownBy != 0 }
 
 // A mark covers a commit within about two seconds. A list that has grown in overdueSeconds without one is overdue, and after
 // fullSeconds it is full, unless it is still short.
@@ -136,13 +141,35 @@ const shownBy = "s"
 // Parts appends them to one list if they have only been shown, and to another if not.
 func (c *Commits) Parts(service string, voted, shown []protocol.Part) (_, _ []protocol.Part) {
 	for _, e := range c.entries {
-		if part := (protocol.Part{ID: e.id, Service: service}); e.shown {
+		if part := (protocol.Part{ID: e.id, Service: service}); e.shown() {
 			shown = append(shown, part)
 		} else {
 			voted = append(voted, part)
 		}
 	}
 	return voted, shown
+}
+
+// NoteVoter says whose [protocol.UnlistedVote] the part is that has just been shown, or 0. That is not saved.
+func (c *Commits) NoteVoter(writer protocol.SeriesID) {
+	c.entries[len(c.entries)-1].shownBy = max(writer, anyWriter)
+}
+
+// OthersParts appends those that have had a vote, unless one writer is known to have cast it.
+func (c *Commits) OthersParts(service string, writer protocol.SeriesID, parts []protocol.Part) []protocol.Part {
+	own := map[protocol.ID]bool{} // that await their commits, which come soon after
+	for i := range c.entries {
+		switch e := &c.entries[i]; {
+		case e.shownBy == writer:
+			own[e.id] = true
+		case e.shown():
+		case own[e.id]:
+			delete(own, e.id)
+		default:
+			parts = append(parts, protocol.Part{ID: e.id, Service: service})
+		}
+	}
+	return parts
 }
 
 // Apply takes a record that has the given index.
@@ -152,7 +179,9 @@ func (c *Commits) Apply(record protocol.Request, index uint64) {
 	}
 	for rest := record.Body; len(rest) >= protocol.IDBytes; rest = rest[protocol.IDBytes:] {
 		c.Add(protocol.IDFromBytes([protocol.IDBytes]byte(rest)), index)
-		c.entries[len(c.entries)-1].shown = record.Client == shownBy
+		if record.Client == shownBy {
+			c.entries[len(c.entries)-1].shownBy = anyWriter
+		}
 	}
 }
 
@@ -182,7 +211,7 @@ func (c *Commits) Records(service string) (records []protocol.Request) {
 	for _, by := range []string{"", shownBy} {
 		var ids []byte
 		for _, e := range c.entries {
-			if id := e.id.Bytes(); e.shown == (by == shownBy) {
+			if id := e.id.Bytes(); e.shown() == (by == shownBy) {
 				ids = append(ids, id[:]...)
 			}
 		}

@@ -74,6 +74,9 @@ const (
 	// Each waits in memory, so new ones must be refused.
 	maxUndiscarded = 32
 
+	// coordinatorsTurn is how long a coordinator has to list a part, before we show it ourselves at the next review.
+	coordinatorsTurn = 200 * time.Millisecond
+
 	// shownFor is how long we remember having shown a part for a report, which spares a ballot's second phase the wait.
 	shownFor = 5 * time.Second
 

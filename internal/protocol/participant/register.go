@@ -53,7 +53,7 @@ func (p *Participant) onInquiry(from protocol.AcceptorID, m protocol.Inquiry) {
 		p.Send(from, protocol.Testimony{Part: part, Applied: true})
 		return
 	}
-	if s.state == preparing {
+	if p.showOurselves(s); s.state == preparing {
 		s.late = s.late || m.Raise == protocol.Register{} // its coordinator presses for the vote
 		p.interrupt(s)                                    // the store cannot answer for a part that is half prepared
 	}
@@ -253,7 +253,7 @@ func (p *Participant) retract(s *localPart) {
 
 // pastFirstVote reports whether a part, which may be nil, has voted prepared or has its outcome.
 func (s *localPart) pastFirstVote() bool {
-	return s != nil && (s.tx.outcome != protocol.Undecided || s.vote != nil && s.vote.Prepared)
+	return s != nil && (s.tx.outcome != protocol.Undecided || s.leftToCoordinator || s.vote != nil && s.vote.Prepared)
 }
 
 // aborted reports whether a part, which may be nil, has learned of an abort.

@@ -21,6 +21,9 @@ func (p *Participant) reroute() {
 }
 
 func (p *Participant) askNext(tx *transaction) {
+	for _, s := range tx.parts {
+		p.showOurselves(s)
+	}
 	if p.MoveOn(&tx.Route, tx.id.Epoch.Series) {
 		p.Send(tx.At, p.ask(tx))
 	}

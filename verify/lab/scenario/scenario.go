@@ -59,8 +59,8 @@ type Cluster struct {
 	// It gains no speed, and is off because a real process has one socket. Set it to load the acceptors with more
 	// endpoints than a machine has room for processes. See journal/lab-runner.md.
 	OwnSockets bool `toml:"own_sockets" json:"own_sockets,omitempty"`
-	// ShowsParts has the embedded store count failovers, so that its parts are listed and looked for as a SQL store's are.
-	// It only costs. Set it to measure that cost with no database; see journal/the-coordinator-lists.md.
+	// ShowsParts has the embedded store count failovers, so that its parts are listed and looked for as a SQL store's
+	// are. It only costs. Set it to measure that cost with no database; see journal/the-coordinator-lists.md.
 	ShowsParts bool `toml:"shows_parts" json:"shows_parts,omitempty"`
 	// Procs is the GOMAXPROCS of services and clients, as a container's CPU limit would set it. 0 leaves Go's default.
 	Procs int `toml:"procs" json:"procs,omitempty"`

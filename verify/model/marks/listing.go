@@ -7,9 +7,9 @@ import (
 	"github.com/keelwright/keelwright/verify/model/search"
 )
 
-// Listing is a model of one part whose vote is with a coordinator, which asks the members to list it. The store has lost the
-// part. A successor begins to serve at any members, and takes their lists: it is another process, or the voter itself under a
-// new mark. Requests arrive at any time, and any member may crash, or have a new session with the voter.
+// Listing is a model of one part whose vote is with a coordinator, which asks the members to list it. The store has
+// lost the part. A successor begins to serve at any members, and takes their lists: it is another process, or the voter
+// itself under a new mark. Requests arrive at any time, and any member may crash, or have a new session with the voter.
 // Once the vote has been counted it can commit at any later time, so no majority's lists may lack the part.
 type Listing struct {
 	Size int
@@ -54,7 +54,8 @@ func (m lister) order() (n int) {
 
 func (l Listing) mayList(voter standing) bool {
 	return [...]bool{
-		serves: true, unvetted: l.ListUnvetted, reconnected: l.AnySession, superseded: l.ListSuperseded, redrawn: l.AnyMark,
+		serves: true, unvetted: l.ListUnvetted, reconnected: l.AnySession,
+		superseded: l.ListSuperseded, redrawn: l.AnyMark,
 	}[voter]
 }
 
@@ -70,7 +71,10 @@ func (l Listing) steps(_ *listers, offer func(string, func(*listers) bool)) {
 		step("lists", func(m *lister) bool { m.listed = true; return l.mayList(m.voter) })
 		step("syncs", func(m *lister) bool { m.saved = m.listed; return true })
 		step("crashes", func(m *lister) bool { m.listed = m.saved; return true })
-		step("answers", func(m *lister) bool { m.answered = true; return m.saved || m.listed && l.Unsynced || l.AnyBatch })
+		step("answers", func(m *lister) bool {
+			m.answered = true
+			return m.saved || m.listed && l.Unsynced || l.AnyBatch
+		})
 		step("gives its list", func(m *lister) bool { m.silent = true; return m.voter != serves && !m.listed })
 		for next := unvetted; next <= redrawn; next++ {
 			step("hears of the successor", func(m *lister) bool { m.voter = next; return true })
