@@ -1,7 +1,9 @@
 package protocol_test
 
 import (
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/bits"
 	"testing"
 
@@ -46,6 +48,16 @@ func TestAnIDThatWasSearchedForCertifiesItsTransaction(t *testing.T) {
 		})
 		if want := m.Roster().ID(epoch); m.ID != want || !seen[want] {
 			t.Errorf("with %d bytes the id is %v, and an acceptor would compute %v", size, m.ID, want)
+		}
+	}
+}
+
+// Tags are in stored ids, so they must never change.
+func TestATagIsTheChecksumOfItsName(t *testing.T) {
+	for _, name := range []string{"", "y", "billing.shard-12", string(make([]byte, protocol.MaxNameBytes))} {
+		tag := protocol.TagOf(name)
+		if binary.BigEndian.Uint32(tag[:]) != crc32.ChecksumIEEE([]byte(name)) || tag != protocol.TagOf([]byte(name)) {
+			t.Errorf("%q has the tag %x", name, tag)
 		}
 	}
 }

@@ -121,7 +121,11 @@ type ServiceTag [4]byte
 
 // TagOf returns a service's tag.
 func TagOf[T string | []byte](service T) (tag ServiceTag) {
-	binary.BigEndian.PutUint32(tag[:], crc32.ChecksumIEEE([]byte(service)))
+	sum := ^uint32(0) // crc32.ChecksumIEEE, which would move the name to the heap, and any roster that it is in
+	for i := range len(service) {
+		sum = crc32.IEEETable[byte(sum)^service[i]] ^ sum>>8
+	}
+	binary.BigEndian.PutUint32(tag[:], ^sum)
 	return tag
 }
 
