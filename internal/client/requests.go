@@ -50,17 +50,22 @@ func (c *Conn) Now() time.Duration { return time.Since(c.origin) }
 type exchange struct {
 	steps.Outgoing
 	client *Conn
-	reply  chan steps.Reply
 	start  func(now time.Duration)
 	done   func(steps.Reply)
+
+	// A turn writes these, and then sends on woken.
+	reply    steps.Reply
+	answered bool
+	woken    chan struct{}
 }
 
 var exchanges = sync.Pool{New: func() any {
-	x := &exchange{reply: make(chan steps.Reply, 1)}
+	x := &exchange{woken: make(chan struct{}, 1)}
 	x.start = func(now time.Duration) { x.client.caller.Call(now, &x.Outgoing) }
 	x.done = func(r steps.Reply) {
+		x.reply, x.answered = r, true
 		x.client.waking.Add(1)
-		x.reply <- r
+		x.client.answered = append(x.client.answered, x.woken)
 	}
 	return x
 }}
@@ -81,17 +86,19 @@ func (c *Conn) Request(ctx context.Context, o steps.Outgoing) (steps.Reply, erro
 		c.runner.Do(x.start)
 	}
 	select {
-	case r := <-x.reply:
+	case <-x.woken:
 		c.waking.Add(-1)
-		x.Outgoing, x.client = steps.Outgoing{}, nil
+		r := x.reply
+		*x = exchange{start: x.start, done: x.done, woken: x.woken}
 		exchanges.Put(x) // only here is it certain that the caller has finished with it
 		return r, nil
 	case <-c.closed:
 		return steps.Reply{}, api.ErrClosed
 	case <-ctx.Done():
 		c.runner.Do(func(time.Duration) {
-			c.caller.Abandon(&x.Outgoing)
-			c.waking.Add(-int32(len(x.reply)))
+			if c.caller.Abandon(&x.Outgoing); x.answered {
+				c.waking.Add(-1)
+			}
 		})
 		return steps.Reply{}, ctx.Err()
 	}

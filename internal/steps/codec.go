@@ -129,8 +129,13 @@ func DecodeReply(b []byte) (Reply, error) {
 }
 
 // Encode returns the instruction's bytes.
-func (in Instruction) Encode() []byte {
-	b := appendSlot(make([]byte, 0, 35+len(in.Key)+len(in.Record)+len(in.Payload)), in.Slot)
+func (in Instruction) Encode() []byte { return in.appendTo(make([]byte, 0, in.room())) }
+
+// room is about how many bytes the instruction takes.
+func (in *Instruction) room() int { return 35 + len(in.Key) + len(in.Record) + len(in.Payload) }
+
+func (in *Instruction) appendTo(b []byte) []byte {
+	b = appendSlot(b, in.Slot)
 	b = append(b, flag(flagWhole, in.Whole)|flag(flagOpening, in.Opening != 0)|flag(flagKey, in.Key != "")|flag(flagNoResult, in.NoResult)|flag(flagLasting, in.Lasting))
 	if in.Opening != 0 {
 		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(append(b, in.Name[:]...), uint64(in.Opening)), uint64(in.Calls))

@@ -65,9 +65,16 @@ func (d *Draft) MakeLasting() {
 
 // Operations returns what goes in a [protocol.Submit], or why the draft cannot be a transaction.
 func (d *Draft) Operations() ([]protocol.Op, []protocol.Replica, error) {
-	ops := make([]protocol.Op, len(d.services))
-	for i, in := range d.instructions {
-		if ops[i] = (protocol.Op{Service: d.services[i], Payload: in.Encode()}); len(ops[i].Payload) > protocol.MaxPayloadBytes {
+	ops, room := make([]protocol.Op, len(d.services)), 0
+	for i := range d.instructions {
+		room += d.instructions[i].room()
+	}
+	payloads := make([]byte, 0, room)
+	for i := range d.instructions {
+		start := len(payloads)
+		payloads = d.instructions[i].appendTo(payloads)
+		ops[i] = protocol.Op{Service: d.services[i], Payload: slices.Clip(payloads[start:])}
+		if len(ops[i].Payload) > protocol.MaxPayloadBytes {
 			return nil, nil, fmt.Errorf("the payload for service %q, with any key and results that it is to keep, takes %d bytes, and the limit is %d",
 				d.services[i], len(ops[i].Payload), protocol.MaxPayloadBytes)
 		}
