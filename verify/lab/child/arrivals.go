@@ -65,15 +65,20 @@ func (b *booker) generate(ctx context.Context) {
 }
 
 // freeCaller returns nil if all that there may be are booking.
-func (g *generator) freeCaller() (c *caller) {
+func (g *generator) freeCaller() *caller {
 	if last := len(g.idle) - 1; last >= 0 {
-		c, g.idle = g.idle[last], g.idle[:last]
-	} else if g.callers < maxCallers {
-		c, g.callers = new(caller), g.callers+1
-		var err error
-		c.alarm, err = alarm.New(func() { g.ring(c) })
-		must(err)
+		c := g.idle[last]
+		g.idle = g.idle[:last]
+		return c
 	}
+	if g.callers == maxCallers {
+		return nil
+	}
+	g.callers++
+	c := new(caller)
+	var err error
+	c.alarm, err = alarm.New(func() { g.ring(c) })
+	must(err)
 	return c
 }
 

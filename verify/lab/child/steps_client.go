@@ -60,7 +60,7 @@ func (b *booker) stepThrough(j *job) error {
 	} else {
 		ops := make([]keelwright.Op, len(j.Services))
 		for i, s := range j.Services {
-			ops[i] = keelwright.Op{Service: b.names[s], By: b.by(j, i), Payload: withTrailer(j.Payload(i), 0, j.key)}
+			ops[i] = keelwright.Op{Service: b.names[s], By: b.by(j, i), Payload: withTrailer(nil, j.Payload(i), 0, j.key)}
 		}
 		if result, err = client.Exec(j, ops, opts...); errors.Is(err, keelwright.ErrKeyReused) {
 			// Bookings that share a key differ, and the checker still wants to see what the first one gave.
@@ -89,14 +89,16 @@ func (b *booker) stepThrough(j *job) error {
 
 // steps calls the booking's services one after another, each with the last one's result.
 func (b *booker) steps(ctx context.Context, j *job) error {
-	j.results = j.results[:0]
+	j.results = slices.Grow(j.results[:0], len(j.Services))
 	var last uint64
+	var payload []byte
 	for i, s := range j.Services {
 		ctx := ctx
 		if key := b.by(j, i); key != "" {
 			ctx = keelwright.By(ctx, key)
 		}
-		value, err := keelwright.Step(ctx, b.names[s], withTrailer(j.Payload(i), last, j.key))
+		payload = withTrailer(payload, j.Payload(i), last, j.key)
+		value, err := keelwright.Step(ctx, b.names[s], payload)
 		if err != nil {
 			return err
 		}
