@@ -12,6 +12,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/setup"
 	"github.com/keelwright/keelwright/internal/shard/routes"
+	"github.com/keelwright/keelwright/internal/spare"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -29,6 +30,8 @@ type Host struct {
 	rooms   steps.Rooms
 	barring bool // some clients from them; touched only in the runner's turns
 	origin  time.Time
+
+	stepJobs spare.Block[stepJob] // touched only in the runner's turns
 
 	storeSilent atomic.Bool // as the protocol last said
 

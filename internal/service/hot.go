@@ -37,6 +37,11 @@ func (p *Participant) listHot(s *spare.HotSet) {
 	s.AddBoxed(p.cfg.Store)
 	spare.HotFunc(s, p.cfg.Trace.Vote)
 	spare.HotFunc(s, p.cfg.Trace.Learn)
+	if h := p.host; h.leaseArmed.Load() { // it has had work of late
+		h.table.ListHot(s)
+		h.rooms.ListHot(s)
+		h.stepJobs.ListHot(s)
+	}
 	if store := p.storeMemory.Load(); store != nil {
 		(*store).ListHot(s)
 	}

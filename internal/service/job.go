@@ -47,8 +47,9 @@ type Job struct {
 	payload, roster []byte // of a prepareJob, as is the priority
 	priority        uint64
 	err             error
-	recovery        *recovery // of a recoverJob
-	hosted          HostedJob // nil for a transaction that is submitted whole
+	recovery        *recovery      // of a recoverJob
+	hosted          HostedJob      // nil for a transaction that is submitted whole
+	instruction     instructionJob // room for that
 }
 
 // A recovery is the argument and the result of [Store.Recover].
@@ -101,7 +102,7 @@ func (p *Participant) Prepare(part protocol.Part, payload []byte, roster protoco
 	j.payload, j.roster, j.priority = payload, p.tag.Sign(p.rosters.Take(len(roster)+len(p.tag)), roster), priority
 	if p.preparing.Set(part, j); client != "" || p.sharding != nil {
 		h, name := p.host, clientName(client)
-		j.hosted = &instructionJob{client: name}
+		j.instruction.client, j.hosted = name, &j.instruction
 		p.machine.SetWorkAge(part, h.table.Age(h.now(), name, part.Service, payload))
 	}
 }

@@ -25,7 +25,11 @@ type stepJob struct {
 	ended  bool
 }
 
-func newStepJob(h *Host, step Step) HostedJob { return &stepJob{Step: step, host: h} }
+func newStepJob(h *Host, step Step) HostedJob {
+	x := &h.stepJobs.Take(1)[0]
+	x.Step, x.host = step, h
+	return x
+}
 
 // Value implements [context.Context].
 func (x *stepJob) Value(key any) any {

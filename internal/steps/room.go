@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/fewmap"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -26,14 +27,14 @@ type Rooms struct {
 	Queueing *atomic.Int64 // what queues add to a round trip to the acceptors
 
 	mu        sync.Mutex
-	byService map[string]*room
 	barred    []string
+	byService fewmap.Map[string, *room]
 }
 
 type room struct {
 	capacity
 	open     flow.Pool
-	byClient map[string]int
+	byClient fewmap.Map[string, int]
 }
 
 // A Place is one piece of work's, in a room. The zero value has yet to be given one.
@@ -53,13 +54,10 @@ type Place struct {
 func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.byService == nil {
-		rs.byService = map[string]*room{}
-	}
-	r, now := rs.byService[key.Service], rs.Now()
+	r, now := rs.byService.Get(key.Service), rs.Now()
 	if r == nil {
-		r = &room{byClient: map[string]int{}}
-		rs.byService[key.Service] = r
+		r = new(room)
+		rs.byService.Set(key.Service, r)
 	}
 	limit := r.limit(now)
 	if !first && r.overloadedAt == 0 {
@@ -68,7 +66,7 @@ func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 	if slices.Contains(rs.barred, key.Client) {
 		return false
 	}
-	if !r.open.Fits(r.byClient[key.Client], 1, limit) {
+	if !r.open.Fits(r.byClient.Get(key.Client), 1, limit) {
 		r.refusedAt = now
 		return false
 	}
@@ -84,7 +82,7 @@ func (rs *Rooms) Take(p *Place, key Key, first bool) bool {
 func (rs *Rooms) Open(service string) int {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if r := rs.byService[service]; r != nil {
+	if r := rs.byService.Get(service); r != nil {
 		return r.open.Total
 	}
 	return 0
@@ -98,11 +96,11 @@ func (rs *Rooms) Bar(clients []string) {
 }
 
 func (r *room) add(client string, n int) {
-	has := r.byClient[client]
+	has := r.byClient.Get(client)
 	if r.open.Add(&has, n); has > 0 {
-		r.byClient[client] = has
+		r.byClient.Set(client, has)
 	} else {
-		delete(r.byClient, client)
+		r.byClient.Delete(client)
 	}
 }
 

@@ -1,6 +1,7 @@
 package steps
 
 import (
+	"context"
 	"reflect"
 	"testing"
 
@@ -128,5 +129,42 @@ func TestWorkThatAnotherCallOpenedIsNotPrepared(t *testing.T) {
 	}
 	if _, _, exact := own.Bind(0, key, receipt.Opening, 1); !exact {
 		t.Error("the client's own work is not to be prepared")
+	}
+}
+
+func TestEndedWorkIsRememberedForALeaseHoweverMuchEnds(t *testing.T) {
+	const each = 1000
+	ts := newTombstones()
+	key := func(round, n int) Key { return Key{Name: Name{byte(round), byte(n), byte(n >> 8)}} }
+	for round := range 4 {
+		for n := range each {
+			ts.add(protocol.Time(round)*Lease, key(round, n))
+		}
+		for n := range each {
+			if !ts.has(key(round, n)) || round > 0 && !ts.has(key(round-1, n)) {
+				t.Fatalf("in round %d, work %d was forgotten too soon", round, n)
+			} else if ts.has(key(round+1, n)) || round > 1 && ts.has(key(round-2, n)) {
+				t.Fatalf("in round %d, work %d is remembered, though it is too old or has not ended", round, n)
+			}
+		}
+	}
+}
+
+type noWork struct{}
+
+func (noWork) Discard() {}
+
+func TestAHoldersContextEndsWithItsWorkWheneverItIsAskedFor(t *testing.T) {
+	early, late := NewHolder[noWork](), NewHolder[noWork]()
+	derived, cancel := context.WithCancel(early.Context())
+	defer cancel()
+	if derived.Err() != nil || late.Context().Err() != nil {
+		t.Fatal("it ended before its work")
+	}
+	early.Discard()
+	late.Discard()
+	<-late.Context().Done()
+	if derived.Err() == nil || context.Cause(early.Context()) != context.Canceled || late.Context().Err() == nil {
+		t.Error("it did not end at once")
 	}
 }

@@ -21,15 +21,26 @@ func (db *DB) Begin(ctx context.Context, service string, info keelwright.WorkInf
 	if err := errors.Join(db.err(), db.awaitRoom(ctx)); err != nil {
 		return nil, err
 	}
-	return &work{db: db, change: &change{part: keelwright.Part{Service: service}, priority: info.Priority, keyRetention: info.KeyRetention}}, nil
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	tx := db.txs.New(Tx{db: db, change: db.changes.Get()})
+	tx.part.Service, tx.priority, tx.keyRetention = service, info.Priority, info.KeyRetention
+	return (*work)(tx), nil
 }
+
+// isPrepared is called under db.mu. From then on the work must not touch its change, which a later part may be using.
+func (w *work) isPrepared() bool { return w.change == nil || w.record != nil }
 
 // use lets f call the methods of the Tx.
 func (w *work) use(ctx context.Context, f func(*Tx) error) (err error) {
 	w.db.mu.Lock()
-	w.ctx = ctx
-	over := w.evicted
-	w.db.mu.Unlock()
+	over := w.evicted || w.isPrepared()
+	if !over {
+		w.ctx = ctx
+	}
+	if w.db.mu.Unlock(); over {
+		return keelwright.ErrWorkEnded
+	}
 	defer func() {
 		w.db.mu.Lock()
 		defer w.db.mu.Unlock()
@@ -37,9 +48,6 @@ func (w *work) use(ctx context.Context, f func(*Tx) error) (err error) {
 			err = keelwright.ErrWorkEnded
 		}
 	}()
-	if over {
-		return keelwright.ErrWorkEnded
-	}
 	return f((*Tx)(w))
 }
 
@@ -58,6 +66,8 @@ func (w *work) Prepare(_ context.Context, req keelwright.Request) error {
 	defer db.mu.Unlock()
 	answered, err := db.answered(req.Part)
 	switch {
+	case w.isPrepared():
+		return errAnswered
 	case err != nil:
 	case answered:
 		err = errAnswered
@@ -75,6 +85,7 @@ func (w *work) Prepare(_ context.Context, req keelwright.Request) error {
 	}
 	db.append(tx.record)
 	db.held.Set(req.Part, tx)
+	tx.reusable = tx.ctx == nil && !tx.inCall
 	return nil
 }
 
@@ -82,7 +93,7 @@ func (w *work) Prepare(_ context.Context, req keelwright.Request) error {
 func (w *work) Discard() {
 	w.db.mu.Lock()
 	defer w.db.mu.Unlock()
-	if w.record == nil {
+	if !w.isPrepared() {
 		(*Tx)(w).evict()
 	}
 }

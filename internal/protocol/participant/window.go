@@ -3,6 +3,7 @@
 package participant
 
 import (
+	"github.com/keelwright/keelwright/internal/fewmap"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -26,9 +27,9 @@ type window struct {
 	begun, passed int // prepares are numbered, and those up to passed have returned or been overtaken
 
 	outcomes    flow.Allowance
-	parts       [applying + 1]int // by load
-	byClient    map[string]int    // the parts that count, if their transactions have steps or keys
-	lateSince   protocol.Time     // 0 unless the last outcome was applied late
+	parts       [applying + 1]int       // by load
+	byClient    fewmap.Map[string, int] // the parts that count, if their transactions have steps or keys
+	lateSince   protocol.Time           // 0 unless the last outcome was applied late
 	behindUntil protocol.Time
 
 	line                   []waitingPrepare
@@ -65,7 +66,6 @@ func newWindow() window {
 		HasWork:  func(protocol.Prepare) bool { return false },
 		prepares: flow.NewAllowance(prepareBurst, prepareBurst, flow.MaxQueueTime),
 		outcomes: flow.NewAllowance(firstOutcomes, outcomeBurst, outcomeHorizon),
-		byClient: map[string]int{},
 		refused:  map[protocol.ID]bool{},
 		inLine:   map[protocol.ID]waitingTransaction{},
 	}
@@ -77,10 +77,12 @@ func (p *Participant) count(s *localPart, as load) {
 	p.parts[s.load]--
 	p.parts[as]++
 	if s.client != "" && (s.load == exempt) != (as == exempt) {
-		if as != exempt {
-			p.byClient[s.client]++
-		} else if p.byClient[s.client]--; p.byClient[s.client] == 0 {
-			delete(p.byClient, s.client)
+		if parts := p.byClient.Get(s.client); as != exempt {
+			p.byClient.Set(s.client, parts+1)
+		} else if parts > 1 {
+			p.byClient.Set(s.client, parts-1)
+		} else {
+			p.byClient.Delete(s.client)
 		}
 	}
 	s.load, s.loadSince = as, p.Now
@@ -154,8 +156,8 @@ func (p *Participant) noteOutcomeApplied(s *localPart) {
 // are the ones that have an equal share of it. One share is left for the line.
 func (p *Participant) Crowding() (clients []string) {
 	if p.overloaded() {
-		for client, parts := range p.byClient {
-			if parts > p.outcomes.Max()/(len(p.byClient)+1) {
+		for client, parts := range p.byClient.All() {
+			if parts > p.outcomes.Max()/(p.byClient.Len()+1) {
 				clients = append(clients, client)
 			}
 		}
