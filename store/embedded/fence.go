@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/fewmap"
 )
@@ -25,7 +27,9 @@ type fence struct {
 	floors  fewmap.Map[uint64, uint32] // by series
 	epochs  map[keelwright.Epoch]*epochFence
 	unsaved map[keelwright.Epoch]*epochFence
+	highest map[uint64]uint32 // by series, the last epoch that has any part, here or in the tables
 	budget  int
+	room    int         // no more than what is left of that
 	clock   uint64      // counts uses
 	latest  *epochFence // the one in epochs that was used last, or nil
 }
@@ -88,11 +92,18 @@ func newFence(budget int) fence {
 	return fence{
 		epochs:  map[keelwright.Epoch]*epochFence{},
 		unsaved: map[keelwright.Epoch]*epochFence{},
+		highest: map[uint64]uint32{},
 		budget:  budget,
 	}
 }
 
 func (f *fence) forgot(e keelwright.Epoch) bool { return e.Number < f.floors.Get(e.Series) }
+
+// isNew reports whether the tables cannot have any part of an epoch.
+func (f *fence) isNew(e keelwright.Epoch) bool {
+	highest, any := f.highest[e.Series]
+	return !any || e.Number > highest
+}
 
 // state reports what the fence says of a part, unless that takes [DB.loadEpoch].
 func (f *fence) state(part keelwright.Part) (state keelwright.PartState, ok bool) {
@@ -111,8 +122,9 @@ func (f *fence) add(part keelwright.Part, state keelwright.PartState) {
 		ef = &epochFence{}
 	}
 	if len(ef.chunk()) == 0 {
-		f.unsaved[e] = ef
+		f.unsaved[e], f.highest[e.Series] = ef, max(f.highest[e.Series], e.Number)
 	}
+	f.room--
 	ef.parts.add(digest, part.Service, state)
 }
 
@@ -124,6 +136,7 @@ func (f *fence) epoch(e keelwright.Epoch) *epochFence {
 	if ef == nil {
 		ef = &epochFence{epoch: e}
 		f.epochs[e] = ef
+		f.room -= epochOverhead
 	}
 	f.clock++
 	f.latest, ef.usedAt = ef, f.clock
@@ -138,11 +151,14 @@ func (f *fence) drop(e keelwright.Epoch) {
 // evict drops the epochs that were used longest ago until the rest fit the budget. It keeps the one in use,
 // and any with changes that reads of the tables cannot see yet.
 func (f *fence) evict(inUse *epochFence, written uint64) {
+	if f.room -= inUse.size(); f.room >= 0 { // to count hundreds of epochs for each new one would cost more than its parts
+		return
+	}
 	excess := -f.budget
 	for _, ef := range f.epochs {
 		excess += ef.size()
 	}
-	if excess <= 0 {
+	if f.room = -excess; excess <= 0 {
 		return
 	}
 	byUse := func(a, b keelwright.Epoch) int { return cmp.Compare(f.epochs[a].usedAt, f.epochs[b].usedAt) }
@@ -183,6 +199,23 @@ func (f *fence) save(cp *checkpoint) {
 func (f *fence) loadFloors(t tables) error {
 	return t.scan([]byte{keyFloor}, func(key, value *decoder) error {
 		f.floors.Set(key.uint64(), value.uint32())
+		return nil
+	})
+}
+
+// loadHighest goes backwards through the tables' fence, with one search for each series.
+func (f *fence) loadHighest(t tables) error {
+	return t.iterate([]byte{keyFence}, func(it *pebble.Iterator) error {
+		for found := it.Last(); found; {
+			key := decoder{rest: it.Key()[1:]}
+			e := key.epoch()
+			key.uint64()
+			if err := key.end(); err != nil {
+				return err
+			}
+			f.highest[e.Series] = e.Number
+			found = it.SeekLT(fencePrefix(keelwright.Epoch{Series: e.Series}))
+		}
 		return nil
 	})
 }

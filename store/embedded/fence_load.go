@@ -6,8 +6,8 @@ import (
 
 // loadEpoch reads an epoch's fence from the tables, or waits for another call that is doing so. It
 // lets go of db.mu meanwhile, so the caller must look at everything again. A new epoch comes this
-// way too, which costs one search that finds nothing.
-func (db *DB) loadEpoch(e keelwright.Epoch) error {
+// way too, but needs no search: a busy cluster begins fifteen a second, and all its services meet each at the same moment.
+func (db *DB) loadEpoch(e keelwright.Epoch) (err error) {
 	f := &db.fence
 	ef := f.epoch(e)
 	if loading := ef.loading; loading != nil {
@@ -21,10 +21,14 @@ func (db *DB) loadEpoch(e keelwright.Epoch) error {
 		before = ef.parts
 	}
 	ef.loading = make(chan struct{})
+	isNew := f.isNew(e)
 	db.mu.Unlock()
 	parts := partSet{entries: make([]byte, 0, len(before.entries)*5/4)}
 	parts.offsets.reserve(before.offsets.count)
-	err := db.tables.scanFence(e, func(digest, service []byte, state keelwright.PartState) { parts.add(digest, string(service), state) })
+	if !isNew {
+		add := func(digest, service []byte, state keelwright.PartState) { parts.add(digest, string(service), state) }
+		err = db.tables.scanFence(e, add)
+	}
 	db.mu.Lock()
 	close(ef.loading)
 	if ef.loading = nil; err != nil {

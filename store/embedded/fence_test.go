@@ -1,7 +1,10 @@
 package embedded
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -131,4 +134,36 @@ func TestEpochsComeAndGoUnderConcurrentCalls(t *testing.T) {
 		})
 	}
 	wg.Wait()
+}
+
+// A new epoch is not looked for in the tables. These end at different epochs, in series that are next to each other or the last.
+func TestNoEpochThatHasAPartIsTakenForNew(t *testing.T) {
+	ctx, fs := t.Context(), vfs.NewCrashableMem()
+	db := open(t, fs, scripted)
+	lastOf := map[uint64]uint32{0: 0, 1: 7, 2: 3, math.MaxUint64: 5}
+	partIn := func(series uint64, number uint32) keelwright.Part {
+		p := part(uint64(number) * 100)
+		binary.BigEndian.PutUint64(p.Tx[:], series)
+		return p
+	}
+	for series, last := range lastOf {
+		for _, number := range []uint32{last, 0} {
+			_, err := db.Recover(ctx, partIn(series, number), keelwright.Register{})
+			check(t, errors.Join(err, db.flush()))
+		}
+	}
+	db = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), scripted)
+	ctx = context.WithValue(ctx, scriptKey{}, add(1))
+	for series, last := range lastOf {
+		db.mu.Lock()
+		nextIsNew := db.fence.isNew(partIn(series, last+1).Tx.Epoch())
+		if db.mu.Unlock(); !nextIsNew {
+			t.Errorf("epoch %d of series %d would be looked for", last+1, series)
+		}
+		for number, want := range map[uint32]error{last + 1: nil, last: keelwright.ErrVetoed} {
+			if err := db.Prepare(ctx, keelwright.Request{Part: partIn(series, number)}); !errors.Is(err, want) {
+				t.Errorf("in epoch %d of series %d, Prepare = %v, want %v", number, series, err, want)
+			}
+		}
+	}
 }

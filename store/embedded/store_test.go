@@ -127,3 +127,20 @@ func wantCount(t *testing.T, db *DB, key string, want int64) {
 		t.Fatalf("the count of %s is %d, want %d", key, got, want)
 	}
 }
+
+// The memory of work that has its outcome goes to a later part.
+func TestWorkThatHasBeenPreparedCannotTouchALaterPart(t *testing.T) {
+	db := open(t, vfs.NewMem(), scripted)
+	ctx := context.WithValue(t.Context(), scriptKey{}, add(1))
+	work, err := db.Begin(ctx, "s", keelwright.WorkInfo{})
+	check(t, err)
+	check(t, errors.Join(work.Call(ctx, keelwright.Request{}), work.Prepare(ctx, keelwright.Request{Part: part(1)})))
+	for n := uint64(1); n <= 2; n++ {
+		called, prepared := work.Call(ctx, keelwright.Request{}), work.Prepare(ctx, keelwright.Request{Part: part(9)})
+		if work.Discard(); !errors.Is(called, keelwright.ErrWorkEnded) || prepared == nil {
+			t.Fatalf("while part %d is held, Call = %v and Prepare = %v", n, called, prepared)
+		}
+		check(t, errors.Join(db.Commit(ctx, part(n)), prepare(ctx, db, n+1, add(10))))
+	}
+	wantCount(t, db, "k", 11)
+}

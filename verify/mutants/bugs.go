@@ -112,6 +112,9 @@ var basicBugs = []bug{
 	{"lost-part-unreported", "The commit of a part that the store has lost succeeds.", []edit{
 		{store, "case state != keelwright.PartHeld:\n\t\t\treturn keelwright.ErrLost", "case state != keelwright.PartHeld:\nreturn nil"},
 	}},
+	{"stored-epoch-taken-for-new", "After a restart, the last epoch in the tables is taken to have no commits or vetoes.", []edit{
+		{store, "f.highest[e.Series] = e.Number\n", "f.highest[e.Series] = max(e.Number, 1) - 1\n"},
+	}},
 	{"stored-fence-ignored", "An epoch that is not in memory is taken to have no commits or vetoes.", []edit{
 		{store, "state != unknown || ef.complete", "true"},
 	}},

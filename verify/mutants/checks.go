@@ -45,6 +45,7 @@ var checks = []check{
 	{"simulator", []string{protocol, log}, false, simulate(seeds)},
 	{"simulator's scripts", []string{protocol}, false, goTest("verify/sim", "TestMemoryAndLog.*|TestAHostilePeer.*|TestAnInventedEpoch.*|TestAClientThatKeeps.*|TestAShownPartIsGiven.*|TestANewStoreWaits.*|TestAStoreThatKeepsNoNotes.*")},
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
+	{"new epochs", []string{store}, false, goTest(store, "TestNoEpochThatHasAPartIsTakenForNew")},
 	{"earlier stores", []string{store}, false, goTest(store, "TestARepairSparesTheRows.*")},
 	{"earlier programs", []string{"internal/wire"}, false, goTest("internal/wire", "TestAProgramFromBefore.*")},
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*|TestADeclineAtOneShard.*")},
