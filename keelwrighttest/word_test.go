@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/word"
@@ -196,13 +197,13 @@ func TestAnUpdateJustAfterStartIsNotConfirmedOffTheRecord(t *testing.T) {
 	}
 	defer service.Close()
 	defer db.Close() // which stops it at once
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	err = db.Update(ctx, "vessel", func(tx *embedded.Tx) error {
-		defer cancel()
+		t.Error("the update ran on a store that may be the wrong one")
 		return tx.Add("slots", 1)
 	})
-	if !errors.Is(err, keelwright.ErrUnknown) {
+	if err == nil {
 		t.Errorf("no acceptor has heard of the store, and Update = %v", err)
 	}
 }

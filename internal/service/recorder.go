@@ -66,6 +66,15 @@ func (r *Recorder) Record(ctx context.Context) error {
 // Refusal comes before a write. It is nil until the store has been refused.
 func (r *Recorder) Refusal() error { return r.p.refusal() }
 
+// AwaitVerdict comes before a read or a write outside any transaction. While the participant runs, it fails unless the
+// acceptors have admitted the store. Afterwards the store is only a file, which an operator may want to compare.
+func (r *Recorder) AwaitVerdict(ctx context.Context) error {
+	if r.p.ctx.Err() != nil || ctx.Value(failoversKey{}) != nil { // the verdict waits for the store's first Identity
+		return nil
+	}
+	return r.p.awaitVerdict(ctx)
+}
+
 // answer ends a turn.
 func (r *Recorder) answer() {
 	for len(r.waiting) > 0 && r.waiting[0].number <= r.p.machine.OnRecord() {

@@ -13,7 +13,7 @@ It leaves out the reason, whose generation is for the operator. A service that i
 **In the libraries.** Ordinary statements never reach the agent, which exits. So it leaves a file beside its socket, and a library looks for that before each one. The agent removes it when it is next admitted.
 An event on the socket would miss a program that starts after the exit, and an agent that is refused at its start has greeted nobody. A note in the database would write to what may be another service's store. To refuse whenever the agent is absent would stop ordinary work in each of its outages.
 
-**Before the verdict.** A program's first statements, such as a migration's, came before the acceptors' answer even in a healthy cluster. Now, in every language, no ordinary statement runs until the store has been admitted once since the program started. Java's `connect` already waited, and an embedded store's `Update` already returned only once it was on record.
+**Before the verdict.** A program's first statements, such as a migration's, came before the acceptors' answer even in a healthy cluster. Now, in every language, no ordinary statement runs until the store has been admitted once since the program started. Java's `connect` already waited. An embedded store's `Get`, `Count`, `Keys` and `Update` wait likewise while it is served, as a shard's already did.
 
 Take two starts while the acceptors are silent: one on the service's store, and one on a backup of it, whose original went on elsewhere. The process sees the same in both, since only the acceptors know of the later work. So it runs an ordinary statement in both, or in neither.
 
@@ -28,6 +28,6 @@ The libraries no longer ask the database whether it is a shard, since the agent 
 
 **What stays as it was.** A database that is exchanged under a running service is used until its next check. An embedded store that is refused can still be read, so that it can be compared with the right one.
 
-**Tests.** `TestARefusedStoreTakesNoStatement` and `TestAFirstStatementAwaitsTheVerdict` in both stores with a pool, `TestARefusedStoreTakesNoUpdate`, and `TestARefusedDatabaseTakesNoOrdinaryWriteInAnyLanguage` (`verify/e2e/languages`).
+**Tests.** `TestARefusedStoreTakesNoStatement` and `TestAFirstStatementAwaitsTheVerdict` in both stores with a pool, `TestARefusedStoreTakesNoUpdate`, `TestAStoreThatIsServedIsNotReadBeforeTheVerdict`, and `TestARefusedDatabaseTakesNoOrdinaryWriteInAnyLanguage` (`verify/e2e/languages`).
 
 **Cost.** In Go, an atomic read and a test of a channel for each statement. In a library, one `stat` for each ordinary statement. A service that starts in an outage does no ordinary work until that is over. Nor does a new or restored one while its name cannot be saved widely.

@@ -55,6 +55,14 @@ func (db *DB) refusal(name string) error {
 	return nil
 }
 
+// awaitVerdict comes before a read or an update. A shard has a wait of its own, for its slots.
+func (db *DB) awaitVerdict(ctx context.Context, name string) error {
+	if by, served := db.recorders.Load(protocol.WholeService(name)); served && db.server.Load() == nil {
+		return by.(*service.Recorder).AwaitVerdict(ctx)
+	}
+	return nil
+}
+
 // putOnRecord follows an update.
 func (db *DB) putOnRecord(ctx context.Context, name string) error {
 	by, served := db.recorders.Load(protocol.WholeService(name))

@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"bytes"
+	"context"
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +16,10 @@ const pageRows = 4096
 // An error ends the iteration. A shard yields its own keys, and the copies of any that are moving.
 func (db *DB) Keys(service string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
+		if err := db.awaitVerdict(context.Background(), service); err != nil {
+			yield("", err)
+			return
+		}
 		service, _, err := db.shardOf(service)
 		if err == nil {
 			_, err = db.writeBehind()

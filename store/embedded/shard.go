@@ -193,6 +193,9 @@ func (db *DB) checkOwned(record []byte) error {
 
 // owned is committed for a program's own reads. Those take no lock, so a row counts if its slot's record is the same before and after.
 func (db *DB) owned(service, key string) (row state, err error) {
+	if err := db.awaitVerdict(context.Background(), service); err != nil {
+		return row, err
+	}
 	service, sharded, err := db.shardOf(service)
 	if s := db.server.Load(); err == nil && s != nil && (sharded || s.Service == shard.Service(service)) {
 		if err = s.AwaitRead(); err == nil && !sharded { // its slots were given their records during the wait

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -72,5 +73,54 @@ func TestARefusedStoreTakesNoUpdate(t *testing.T) {
 	}
 	if n, err := wrong.Count("vessel", "aurora"); n != 0 || err != nil {
 		t.Errorf("the count is %d, %v", n, err)
+	}
+}
+
+// The wrong store is started in an outage. The control is the right one, which was admitted before that.
+func TestAStoreThatIsServedIsNotReadBeforeTheVerdict(t *testing.T) {
+	cluster := keelwrighttest.New(t)
+	serve := func() *embedded.DB {
+		db, err := embedded.Open(t.TempDir(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		service, err := keelwright.Start(t.Context(), cluster.ServiceProfile("vessel"), db)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _, _ = service.Close(), db.Close() })
+		return db
+	}
+	right := serve()
+	if err := right.Update(t.Context(), "vessel", func(tx *embedded.Tx) error { return tx.Add("aurora", 1) }); err != nil {
+		t.Fatal(err)
+	}
+	for i := range 3 {
+		cluster.StopAcceptor(i)
+	}
+	wrong, answers := serve(), make(chan error, 2)
+	go func() {
+		_, err := wrong.Count("vessel", "aurora")
+		answers <- err
+	}()
+	go func() {
+		var err error
+		for _, err = range wrong.Keys("vessel") {
+		}
+		answers <- err
+	}()
+	if n, err := right.Count("vessel", "aurora"); n != 1 || err != nil {
+		t.Errorf("the right store gave %d, %v", n, err)
+	}
+	if time.Sleep(500 * time.Millisecond); len(answers) > 0 {
+		t.Fatalf("the wrong store was read in the outage, with the error %v", <-answers)
+	}
+	for i := range 3 {
+		cluster.StartAcceptor(i)
+	}
+	for range 2 {
+		if err := <-answers; !errors.Is(err, keelwright.ErrWrongStore) {
+			t.Errorf("a read of the wrong store returned %v", err)
+		}
 	}
 }

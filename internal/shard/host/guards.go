@@ -91,7 +91,7 @@ func (s *Shard) AwaitGuard(ctx context.Context) error {
 		switch err := s.guardNewTable(ctx); {
 		case err == nil:
 			return nil
-		case err != errGuarding:
+		case err != errGuarding && ctx.Err() == nil:
 			return fmt.Errorf("%w: %v", errUnguarded, err) // not wrapped, or a handler that returned it would decline
 		}
 		select {
