@@ -12,7 +12,7 @@ import (
 // An advisory lock for the session is refused after each of the application's transactions, since only a lock that outlasts a
 // commit can be meant to cover one. Only the server's whole table of locks shows it. To read that can take longer than all the
 // rest of a part, and holds up every other session meanwhile. So a vote that reads it does so for all of the store's work, and
-// spares each that it finds with no such lock, and that has run nothing since.
+// spares each that it finds with no such lock, and that has run nothing since. Most work needs no look at all: see plain.go.
 
 // A prepared transaction cannot keep such a lock, and the application releases it even sooner.
 var errSessionLock = errors.New("postgres: an advisory lock for the session would end before others can see the changes of a Keelwright transaction: " +
@@ -26,6 +26,9 @@ const (
 	// can be released. It takes as own how many the store has: the work's, and in a vote the part's too.
 	hadSessionLock = `CASE WHEN had <= own THEN false WHEN pg_catalog.pg_advisory_unlock_all()::text IS NOT NULL THEN had <> ` + countAdvisory + ` END`
 	hasSessionLock = `(SELECT ` + hadSessionLock + ` FROM (SELECT ` + countAdvisory + `, 1 OFFSET 0) AS locks (had, own))`
+
+	// hasNewSessionLock is the same for work that could have taken one only by code that the reading lacks.
+	hasNewSessionLock = `CASE WHEN ` + hasLoadedNothing + ` THEN false ELSE ` + hasSessionLock + ` END`
 )
 
 // surveyLocks fails if this session has such a lock, and otherwise gives the list of a [survey] and the microseconds that it took.

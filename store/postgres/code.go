@@ -21,8 +21,9 @@ import (
 // codeLife is how long a reading of the catalog is used. To read it for each part could take longer than all the rest of that.
 const codeLife = time.Second
 
-// code is what the store knows of a database's routines, views, policies and triggers. It only ever makes the store take more
-// care at one of the application's commits. What it lacks is left until the vote, as it would be in any one transaction.
+// code is what the store knows of a database's routines, views, policies and triggers. It makes the store take more care
+// at one of the application's commits. What it lacks is left until the vote, as it would be in any one transaction.
+// It spares a vote some care only as caches.go allows.
 type code struct {
 	version string
 	read    time.Time // just before that was
@@ -46,15 +47,19 @@ type code struct {
 	reachesBuiltReader func(sql string) bool
 	// reachesLocal has the same test for each setting that the code may make locally.
 	reachesLocal map[string]func(sql string) bool
+
+	effects *effects
 }
 
 const (
-	// codeVersion changes with any of the code.
+	// codeVersion changes with any of the code, and with the names that lead to it.
 	codeVersion = `SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin FROM pg_catalog.pg_proc WHERE oid >= 16384
 		UNION ALL SELECT xmin FROM pg_catalog.pg_rewrite WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_policy
 		UNION ALL SELECT xmin FROM pg_catalog.pg_attrdef UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE NOT tgisinternal
 		UNION ALL SELECT xmin FROM pg_catalog.pg_constraint WHERE oid >= 16384 AND contype IN ('c', 'f') UNION ALL SELECT xmin FROM pg_catalog.pg_inherits
-		UNION ALL SELECT xmin FROM pg_catalog.pg_operator WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= 16384) AS code`
+		UNION ALL SELECT xmin FROM pg_catalog.pg_operator WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= 16384
+		UNION ALL SELECT xmin FROM pg_catalog.pg_class WHERE oid >= 16384 AND relpersistence <> 't'
+		UNION ALL SELECT xmin FROM pg_catalog.pg_type WHERE oid >= 16384 AND typtype = 'd') AS code`
 
 	// Only pg_depend has an index that finds the constraint triggers.
 	isDeferring = `EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 'pg_catalog.pg_trigger'::regclass AND classid = 'pg_catalog.pg_constraint'::regclass
@@ -83,7 +88,7 @@ const (
 		) AS attached (relation, routine, tree, writer) JOIN pg_catalog.pg_class c ON c.oid = relation LEFT JOIN pg_catalog.pg_proc p ON p.oid = routine
 	) AS code (name, text, tree, writer) ORDER BY 1, 4, 2, 3`
 
-	// readLinks has the routines and tables that each name leads to with no text: by a view, a default, a policy, a check, a cascade or a partition.
+	// readLinks has the routines and tables that each name leads to with no text: by a view, a default, a policy, a check, an index, a cascade or a partition.
 	// The name is empty for an operator, a cast or a domain, which any statement may use.
 	readLinks = `SELECT DISTINCT lower(coalesce(owner.relname, caller.proname, '')), lower(coalesce(callee.proname, used.relname)) FROM (
 		SELECT CASE classid
@@ -91,13 +96,15 @@ const (
 			WHEN 'pg_catalog.pg_policy'::regclass THEN (SELECT polrelid FROM pg_catalog.pg_policy WHERE oid = objid)
 			WHEN 'pg_catalog.pg_attrdef'::regclass THEN (SELECT adrelid FROM pg_catalog.pg_attrdef WHERE oid = objid)
 			WHEN 'pg_catalog.pg_trigger'::regclass THEN (SELECT tgrelid FROM pg_catalog.pg_trigger WHERE oid = objid)
+			WHEN 'pg_catalog.pg_class'::regclass
+				THEN coalesce((SELECT indrelid FROM pg_catalog.pg_index WHERE indexrelid = objid), objid)
 			WHEN 'pg_catalog.pg_constraint'::regclass THEN (SELECT conrelid FROM pg_catalog.pg_constraint WHERE oid = objid) END,
 			CASE classid WHEN 'pg_catalog.pg_proc'::regclass THEN objid END,
 			CASE refclassid WHEN 'pg_catalog.pg_class'::regclass THEN refobjid END, CASE refclassid WHEN 'pg_catalog.pg_proc'::regclass THEN refobjid END
 		FROM pg_catalog.pg_depend WHERE refobjid >= 16384 AND (
 			refclassid = 'pg_catalog.pg_class'::regclass AND classid = ANY ('{pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_proc}'::regclass[])
 			OR refclassid = 'pg_catalog.pg_proc'::regclass AND (classid = ANY ('{pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_proc, pg_catalog.pg_attrdef,
-					pg_catalog.pg_trigger, pg_catalog.pg_constraint, pg_catalog.pg_operator, pg_catalog.pg_cast}'::regclass[])
+					pg_catalog.pg_trigger, pg_catalog.pg_constraint, pg_catalog.pg_operator, pg_catalog.pg_cast, pg_catalog.pg_class}'::regclass[])
 				OR classid = 'pg_catalog.pg_type'::regclass AND objid IN (SELECT oid FROM pg_catalog.pg_type WHERE typtype = 'd')))
 		UNION ALL SELECT confrelid, NULL, conrelid, NULL FROM pg_catalog.pg_constraint WHERE contype = 'f' AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))
 		UNION ALL SELECT inhparent, NULL, inhrelid, NULL FROM pg_catalog.pg_inherits
@@ -124,6 +131,15 @@ func (s *Store) code(ctx context.Context) (*code, error) {
 		return known, nil
 	}
 	return s.codeSince(ctx, time.Now().Add(-codeLife))
+}
+
+// codeFor returns the latest reading, if any, without waiting. It begins another if that is too old for a session.
+func (s *Store) codeFor(session *caches) *code {
+	known := s.codes.latest.Load()
+	if known == nil || !session.filled.Before(known.read) && time.Since(known.read) >= codeLife/2 {
+		s.beginReading()
+	}
+	return known
 }
 
 // codeSince returns a reading that began after some time. All who wait share it, so a store has at most one under way.
@@ -175,6 +191,7 @@ func (s *Store) readCode() (*code, error) {
 	var isSettable, matters bool
 	var setters, builders, forSession, unread, advisory, builtReaders []string
 	texts, localSetters := map[string]string{}, map[string][]string{}
+	byEffect := map[effect][]string{}
 	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
 	b.Queue(`SELECT ` + isDeferring).QueryRow(func(row pgx.Row) error { return row.Scan(&c.deferring) })
 	eachRow(b.Queue(readSettings), []any{&name, &isSettable, &matters}, func() error {
@@ -184,6 +201,8 @@ func (s *Store) readCode() (*code, error) {
 		return nil
 	})
 	eachRow(b.Queue(readCode), []any{&name, &text, &tree, &writer}, func() error {
+		itsEffect := effectOfText(text)
+		byEffect[itsEffect] = append(byEffect[itsEffect], name)
 		text += "\n;" + settingCallsIn(tree)
 		if setsLocally(text) {
 			setters = append(setters, name)
@@ -212,6 +231,13 @@ func (s *Store) readCode() (*code, error) {
 		texts[name] += " " + text + " " + writer
 		return nil
 	})
+	var locks bool
+	eachRow(b.Queue(readStoredEffects), []any{&name, &locks}, func() error {
+		if byEffect[maySet] = append(byEffect[maySet], name); locks {
+			byEffect[mayLock] = append(byEffect[mayLock], name)
+		}
+		return nil
+	})
 	links := map[string][]string{}
 	eachRow(b.Queue(readLinks), []any{&name, &text}, func() error {
 		links[name] = append(links[name], text)
@@ -230,6 +256,7 @@ func (s *Store) readCode() (*code, error) {
 	}
 	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
 	c.reachesAdvisory, c.reachesBuiltReader = reaches(advisory, texts), reaches(builtReaders, texts)
+	c.effects = newEffects(byEffect, texts)
 	c.reachesLocal = map[string]func(string) bool{}
 	for setting, names := range localSetters {
 		test := sync.OnceValue(func() func(string) bool { return reaches(names, texts) }) // most are never needed

@@ -34,9 +34,22 @@ type line interface {
 // resetSession keeps what one part has done to a session of the store's from reaching the next.
 var resetSession = scriptOf(`RESET ALL`, finishReset)
 
-// finishReset takes back what RESET ALL leaves. Its last two columns decide whether what came before it is durable.
+// finishReset takes back what RESET ALL leaves. After one column it has those of readEnd.
 const finishReset = `SELECT pg_catalog.num_nulls(pg_catalog.set_config('session_authorization', NULL, false), pg_catalog.set_config('role', NULL, false),
-	pg_catalog.pg_advisory_unlock_all()), pg_catalog.current_setting('synchronous_standby_names'), pg_catalog.current_setting('fsync')`
+	pg_catalog.pg_advisory_unlock_all()), ` + readEnd
+
+// readEnd has three columns. Two decide whether what its round trip has done is durable, and [caches.endUse] takes the last.
+const readEnd = `pg_catalog.current_setting('synchronous_standby_names'), pg_catalog.current_setting('fsync'), ` + catalogReads
+
+// rollBack ends any open transaction on one of the store's own connections, and resets its session.
+// It cannot touch a transaction that was prepared.
+func rollBack(ctx context.Context, l link, session *caches) error {
+	row, err := l.send(ctx, append(scriptOf(`ROLLBACK`), resetSession...))
+	if err == nil {
+		session.endUse(row[len(row)-1])
+	}
+	return err
+}
 
 // A pooled connection is in the hands of database/sql, which gives it back to the pool as soon as the driver calls it bad.
 // So it is touched only through withPgx, which fails from then on.

@@ -29,6 +29,7 @@ func Queue(ctx context.Context, tx Tx, sql string, args ...any) error {
 		return ErrEnded
 	}
 	if ours.note == nil && batchable(args) {
+		ours.judge(sql, args)
 		ours.queued = append(ours.queued, &pgx.QueuedQuery{SQL: sql, Arguments: args})
 	} else if _, err := tx.Exec(ctx, sql, args...); ours.queueErr == nil {
 		ours.queueErr = declineViolation(err)

@@ -1,0 +1,107 @@
+package postgres
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// A part is spared some checks if a reading of the catalog shows that its statements have no need of them. But a
+// migration may have come after the reading, and to ask the catalog at each vote would cost more than it saves.
+//
+// So the store asks the session. That runs code only from its caches, from which the server drops whatever changes, and
+// it counts the blocks that it reads to fill them. If it has read none since before a reading began, then all that it
+// has run is in that reading. This also holds for code that comes and goes, and depends on no clock of the server's.
+//
+// The server may clear the counts between two round trips, but not within a transaction. So they are taken at both ends
+// of each use of a session, and a use that lacks either counts as one that has loaded code.
+const (
+	// catalogReads is an expression for the counts. It is null if the server keeps none.
+	catalogReads = `CASE WHEN pg_catalog.current_setting('track_counts')::pg_catalog.bool THEN pg_catalog.concat_ws(' ', ` +
+		blocksOf + `pg_class'` + asTable + `, ` + blocksOf + `pg_proc'` + asTable + `, ` +
+		blocksOf + `pg_type'` + asTable + `, ` + blocksOf + `pg_constraint'` + asTable + `, ` +
+		blocksOf + `pg_operator'` + asTable + `, ` + blocksOf + `pg_cast'` + asTable + `) END`
+	blocksOf, asTable = `pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.`, `::pg_catalog.regclass)`
+
+	// noteCatalogReads gives them too, and keeps them for the condition below until the transaction ends.
+	noteCatalogReads = `pg_catalog.set_config('keelwright.reads', ` + catalogReads + `, true)`
+	hasLoadedNothing = `pg_catalog.current_setting('keelwright.reads', true) OPERATOR(pg_catalog.=) ` + catalogReads
+)
+
+// caches is what the store knows of those of one session. Only whoever has the connection may use it.
+type caches struct {
+	filled  time.Time // the session has loaded nothing since
+	counted bool      // its last use has ended, and filled allows for that
+
+	first  string       // the counts as the present use began, or ""
+	writes atomic.Int32 // to the connection, in the present use; the driver may write as it closes one
+}
+
+// cachesKey is a key in a connection's custom data.
+const cachesKey = "keelwright: caches"
+
+// trackCaches gives each of a pool's connections its record.
+func trackCaches(config *pgxpool.Config) {
+	before := config.BeforeConnect
+	config.BeforeConnect = func(ctx context.Context, own *pgx.ConnConfig) error {
+		err := before(ctx, own)
+		c, build, after := new(caches), own.BuildFrontend, own.AfterConnect
+		own.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
+			return build(r, countingWriter{w, &c.writes})
+		}
+		own.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+			conn.CustomData()[cachesKey] = c
+			return after(ctx, conn)
+		}
+		return err
+	}
+}
+
+type countingWriter struct {
+	io.Writer
+	count *atomic.Int32
+}
+
+func (w countingWriter) Write(b []byte) (int, error) {
+	w.count.Add(1)
+	return w.Writer.Write(b)
+}
+
+// beginUse comes before anything is sent on a connection that has left the pool.
+func beginUse(conn *pgx.Conn) *caches {
+	c := conn.PgConn().CustomData()[cachesKey].(*caches)
+	if !c.counted {
+		c.filled = time.Now()
+	}
+	c.counted, c.first = false, ""
+	c.writes.Store(0)
+	return c
+}
+
+// opened takes the counts that a transaction's opening gave, and the number of round trips that came before that. In
+// those the driver has had the server parse statements, which may have loaded code uncounted.
+func (c *caches) opened(counts string, tripsAhead int32) {
+	if c != nil && tripsAhead <= 0 {
+		c.first = counts
+	}
+}
+
+// areIn reports whether a reading has all the code that the session had as its transaction began.
+func (c *caches) areIn(reading *code) bool {
+	return c != nil && reading != nil && c.first != "" && c.filled.Before(reading.read)
+}
+
+// endUse takes the counts after the last of the application's code, and reports whether they have stood still.
+func (c *caches) endUse(counts string) bool {
+	if c == nil {
+		return false
+	}
+	c.counted = c.first != "" && counts == c.first
+	return c.counted
+}
