@@ -31,6 +31,12 @@ type Call struct {
 
 // Join is described at the root package's.
 func (s *Service) Join(ctx context.Context, service string, info api.WorkInfo, nonce uint64) (context.Context, *Call, error) {
+	return s.join(ctx, service, info, nonce, nil)
+}
+
+func (s *Service) join(
+	ctx context.Context, service string, info api.WorkInfo, nonce uint64, offer *ticket.Offer,
+) (context.Context, *Call, error) {
 	h := s.host
 	name, served := shard.Among(h.Services, service)
 	switch {
@@ -61,7 +67,7 @@ func (s *Service) Join(ctx context.Context, service string, info api.WorkInfo, n
 	}
 	ctx = call.scope.Attach(ctx)
 	call.ctx = ctx
-	work, err := h.Begin(ctx, entered, service, info)
+	work, err := h.Begin(ticket.WithOffer(ctx, offer), entered, service, info)
 	// The agent's work belongs to one of the processes that share it, and is elsewhere for the others.
 	if owned, ok := work.(interface{ CheckCaller(context.Context) error }); ok && err == nil {
 		err = owned.CheckCaller(ctx)
@@ -199,11 +205,16 @@ func (s *Service) Admit(
 	if t.Slot != shard.None {
 		ctx = scope.WithSlot(ctx, t.Slot)
 	}
-	ctx, call, err := s.Join(ctx, t.Service, api.WorkInfo{Name: t.Work, Client: t.Client, Priority: t.Priority, First: t.First}, t.Nonce)
+	var offer *ticket.Offer
+	if !s.host.IsShard() && body.IsShort() && t.CheckBody(body) == nil { // a shard may yet turn the call away
+		offer = &ticket.Offer{Key: t.Key()}
+	}
+	info := api.WorkInfo{Name: t.Work, Client: t.Client, Priority: t.Priority, First: t.First}
+	ctx, call, err := s.join(ctx, t.Service, info, t.Nonce, offer)
 	if err != nil { // a call that was turned away may come again with the same ticket
 		return nil, nil, err
 	}
-	if err := s.useUp(ctx, t, body); err != nil { // last, so that only a call for which there is room has its body in memory
+	if err := s.useUp(ctx, t, body, offer); err != nil { // last, so that a long body is in memory only if there is room
 		call.stop()
 		s.host.Withdraw(call.entered)
 		return nil, nil, err
@@ -213,11 +224,13 @@ func (s *Service) Admit(
 }
 
 // useUp makes a ticket good for no other call, if it is for this call's body.
-func (s *Service) useUp(ctx context.Context, t ticket.Call, body *ticket.Body) error {
-	if err := t.CheckBody(body); err != nil {
-		return fmt.Errorf("%w: %w", api.ErrBadTicket, err)
+func (s *Service) useUp(ctx context.Context, t ticket.Call, body *ticket.Body, offer *ticket.Offer) error {
+	if offer == nil {
+		if err := t.CheckBody(body); err != nil {
+			return fmt.Errorf("%w: %w", api.ErrBadTicket, err)
+		}
 	}
-	switch isNew, err := s.ledger.UseTicket(ctx, t.Key()); {
+	switch isNew, err := s.ledger.UseTicket(ticket.WithOffer(ctx, offer), t.Key()); {
 	case err != nil && ctx.Err() != nil:
 		return api.ErrWorkEnded
 	case err != nil:

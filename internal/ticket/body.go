@@ -107,6 +107,18 @@ func (c Call) CheckBody(b *Body) error {
 	return nil
 }
 
+// shortBody is the most that is read of a call before it is known that there is room for it.
+const shortBody = 4096
+
+// IsShort reports whether [Call.CheckBody] would read only a little.
+func (b *Body) IsShort() bool {
+	if b == nil || b.Reader == nil || b.Seal == "" {
+		return true
+	}
+	_, length, err := b.Seal.parse()
+	return err == nil && length <= shortBody
+}
+
 // received returns the seal of the body that has arrived.
 func (b *Body) received() (Seal, error) {
 	if b.Reader == nil {

@@ -49,6 +49,26 @@ type Ledger interface {
 	UseTicket(ctx context.Context, key [32]byte) (isNew bool, err error)
 }
 
+// An Offer is in the context of a store's Begin if a ticket will be used up as soon as that succeeds. The store may
+// then record the key in the same round trip, unless the work is elsewhere, and spare UseTicket its own.
+type Offer struct {
+	Key      [32]byte
+	Recorded bool // the store has found the key new, and has made it durable
+}
+
+type offerKey struct{}
+
+// WithOffer returns a context that has an offer, which may be nil.
+func WithOffer(ctx context.Context, offer *Offer) context.Context {
+	return context.WithValue(ctx, offerKey{}, offer)
+}
+
+// OfferIn returns the offer in a context, or nil.
+func OfferIn(ctx context.Context) *Offer {
+	offer, _ := ctx.Value(offerKey{}).(*Offer)
+	return offer
+}
+
 // ErrNoLedger refuses a call at a store that is no [Ledger], where a used ticket could run its handler again.
 var ErrNoLedger = errors.New("the store cannot record used tickets, so it takes no joined calls: " +
 	"give it the method UseTicket, or have its wrapper pass that on, as docs/reference/store-contract.md says")

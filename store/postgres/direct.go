@@ -49,6 +49,7 @@ func (all plans) forget() {
 }
 
 // send prepares any new statement in the same round trip, at its turn, so that it is parsed with the settings that it runs with.
+// With an error, it returns the values that came before.
 func (d direct) send(ctx context.Context, s script) ([]string, error) {
 	all, pipeline := plansOf(d.Conn), d.PgConn().StartPipeline(ctx)
 	var preparing []*plan
@@ -74,10 +75,7 @@ func (d direct) send(ctx context.Context, s script) ([]string, error) {
 		}
 	}
 	row, err := readResults(pipeline, preparing)
-	if err = confirmed(d.Conn, cmp.Or(err, pipeline.Close())); err != nil {
-		return nil, err
-	}
-	return row, nil
+	return row, confirmed(d.Conn, cmp.Or(err, pipeline.Close()))
 }
 
 func readResults(pipeline *pgconn.Pipeline, preparing []*plan) (row []string, err error) {
@@ -98,8 +96,8 @@ func readResults(pipeline *pgconn.Pipeline, preparing []*plan) (row []string, er
 		case *pgconn.PipelineSync:
 			return row, err
 		case nil:
-			return nil, cmp.Or(err, pgconn.ErrConnClosed)
+			return row, cmp.Or(err, pgconn.ErrConnClosed)
 		}
 	}
-	return nil, err
+	return row, err
 }
