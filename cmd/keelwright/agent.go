@@ -58,6 +58,8 @@ killed at any time.`,
 	flags.StringVar(&cfg.Service, "service", "", "a service's profile `FILE`")
 	flags.StringVar(&cfg.Socket, "socket", "", "the `PATH` of the Unix socket at which libraries connect")
 	flags.StringVar(&cfg.Postgres, "postgres", "", "the service's database, as a connection `STRING` (default $"+postgresVariable+")")
+	flags.StringVar(&cfg.PasswordCommand, "password-command", "",
+		"a `PROGRAM` that prints the database's password, and is run for each new connection")
 	flags.IntVar(&cfg.Connections, "connections", 32, "the size of the pool of connections for open transactions")
 	flags.StringVar(&cfg.Listen, "listen", "", "the HTTP API's `ADDRESS`: unix:PATH, or host:port with the TLS flags")
 	flags.StringVar(&cfg.Cert, "tls-cert", "", "the API's certificate, a PEM `FILE`")
@@ -83,6 +85,8 @@ func mistakeIn(cfg agent.Config) string {
 		return "--service goes with either --postgres or --url"
 	case cfg.Postgres != "" && cfg.Socket == "":
 		return "--postgres needs --socket, at which the service's library connects"
+	case cfg.PasswordCommand != "" && cfg.Postgres == "":
+		return "--password-command is for --postgres"
 	case cfg.URL != "" && !strings.HasPrefix(cfg.URL, "unix:"):
 		return "any process that can reach a service's port could commit or abort its parts: have it listen on a Unix socket, and give --url unix:PATH"
 	case cfg.Client != "" && cfg.Socket == "" && cfg.Listen == "":

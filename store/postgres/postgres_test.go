@@ -239,3 +239,10 @@ func TestARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t *testing.T) {
 	defer store.Close()
 	sqltest.ARestartDoesNotWaitForAnAbortThatTheStoreHasApplied(t, store.(keelwright.WorkStore), nil)
 }
+
+func TestAPartIsFinishedAfterThePasswordHasChanged(t *testing.T) {
+	t.Parallel()
+	dialect.APartIsFinishedAfterThePasswordHasChanged(t, func(ctx context.Context, dsn string, ask sqltest.Asker) (sqltest.Store, error) {
+		return postgres.Open(ctx, dsn, count, postgres.WithPassword(ask))
+	})
+}

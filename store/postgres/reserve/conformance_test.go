@@ -29,6 +29,10 @@ func (neverHangs) Evict(keelwright.Part) bool { return false }
 
 // openDeclared counts by locking the key, and inserting a row for it on a commit.
 func openDeclared(ctx context.Context, dsn string) (*reserve.Store, error) {
+	return openDeclaredWith(ctx, dsn)
+}
+
+func openDeclaredWith(ctx context.Context, dsn string, opts ...reserve.Option) (*reserve.Store, error) {
 	if conn, err := pgx.Connect(ctx, dsn); err == nil { // if not, Open says why
 		_, _ = conn.Exec(ctx, `DO $$ BEGIN IF to_regclass('counts_pkey') IS NOT NULL THEN ALTER TABLE counts DROP CONSTRAINT counts_pkey; END IF; END $$`)
 		_ = conn.Close(ctx)
@@ -38,7 +42,7 @@ func openDeclared(ctx context.Context, dsn string) (*reserve.Store, error) {
 		hold.Lock(string(req.Payload))
 		hold.Insert(counts, sqltest.Row(req), 1)
 		return storetest.Verdict(ctx)
-	}, counts)
+	}, append(opts, counts)...)
 }
 
 // openCustom counts with statements of its own. A second row has the number of reservations, which must never be negative.
@@ -147,4 +151,12 @@ func TestBookingsStayWholeAcrossAFailover(t *testing.T) {
 
 func TestNoVoteRestsOnAStandbyThatDoesNotSync(t *testing.T) {
 	dialect.NoVoteRestsOnAStandbyThatDoesNotSync(t)
+}
+
+func TestAPartIsFinishedAfterThePasswordHasChanged(t *testing.T) {
+	t.Parallel()
+	dialect.APartIsFinishedAfterThePasswordHasChanged(t, func(ctx context.Context, dsn string, ask sqltest.Asker) (sqltest.Store, error) {
+		store, err := openDeclaredWith(ctx, dsn, reserve.WithPassword(ask))
+		return neverHangs{store}, err
+	})
 }
