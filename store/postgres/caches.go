@@ -29,7 +29,11 @@ const (
 		blocksOf + `pg_operator'` + asTable + `, ` + blocksOf + `pg_cast'` + asTable + `) END`
 	blocksOf, asTable = `pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.`, `::pg_catalog.regclass)`
 
-	// noteCatalogReads gives them too, and keeps them for the condition below until the transaction ends.
+	// fenceReads begins a call that takes the fence's object id. Each opening reads that table, so its count is 0
+	// only if the counts have been cleared since, as they may be after a transaction has ended early.
+	fenceReads = `pg_catalog.pg_stat_get_xact_blocks_fetched(`
+
+	// noteCatalogReads gives the counts too, and keeps them for the condition below until the transaction ends.
 	noteCatalogReads = `pg_catalog.set_config('keelwright.reads', ` + catalogReads + `, true)`
 	hasLoadedNothing = `pg_catalog.current_setting('keelwright.reads', true) OPERATOR(pg_catalog.=) ` + catalogReads
 )

@@ -39,7 +39,9 @@ const finishReset = `SELECT pg_catalog.num_nulls(pg_catalog.set_config('session_
 	pg_catalog.pg_advisory_unlock_all()), ` + readEnd
 
 // readEnd has three columns. Two decide whether what its round trip has done is durable, and [caches.endUse] takes the last.
-const readEnd = `pg_catalog.current_setting('synchronous_standby_names'), pg_catalog.current_setting('fsync'), ` + catalogReads
+const readEnd = `pg_catalog.current_setting('synchronous_standby_names'), pg_catalog.current_setting('fsync'), ` +
+	`CASE WHEN ` + fenceReads + `pg_catalog.current_setting('` + fenceSetting + `')::pg_catalog.oid) <> 0 THEN ` +
+	catalogReads + ` END`
 
 // rollBack ends any open transaction on one of the store's own connections, and resets its session.
 // It cannot touch a transaction that was prepared.
