@@ -91,21 +91,18 @@ func beginUse(conn *pgx.Conn) *caches {
 // opened takes the counts that a transaction's opening gave, and the number of round trips that came before that. In
 // those the driver has had the server parse statements, which may have loaded code uncounted.
 func (c *caches) opened(counts string, tripsAhead int32) {
-	if c != nil && tripsAhead <= 0 {
+	if tripsAhead <= 0 {
 		c.first = counts
 	}
 }
 
 // areIn reports whether a reading has all the code that the session had as its transaction began.
 func (c *caches) areIn(reading *code) bool {
-	return c != nil && reading != nil && c.first != "" && c.filled.Before(reading.read)
+	return reading != nil && c.first != "" && c.filled.Before(reading.read)
 }
 
 // endUse takes the counts after the last of the application's code, and reports whether they have stood still.
 func (c *caches) endUse(counts string) bool {
-	if c == nil {
-		return false
-	}
 	c.counted = c.first != "" && counts == c.first
 	return c.counted
 }

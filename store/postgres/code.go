@@ -26,7 +26,8 @@ const codeLife = time.Second
 // It spares a vote some care only as caches.go allows.
 type code struct {
 	version string
-	read    time.Time // just before that was
+	read    time.Time     // just before that was
+	took    time.Duration // to read the version
 
 	texts map[string]string // all that each name stands for or leads to, with the transactions that wrote it
 
@@ -136,11 +137,14 @@ func (s *Store) code(ctx context.Context) (*code, error) {
 // codeFor returns the latest reading, if any, without waiting. It begins another if that is too old for a session.
 func (s *Store) codeFor(session *caches) *code {
 	known := s.codes.latest.Load()
-	if known == nil || !session.filled.Before(known.read) && time.Since(known.read) >= codeLife/2 {
+	if known == nil || !session.filled.Before(known.read) && time.Since(known.read) >= known.rest() {
 		s.beginReading()
 	}
 	return known
 }
+
+// rest is how long sessions that have loaded code wait for the next reading, which keeps those to 2% of the time.
+func (c *code) rest() time.Duration { return min(max(50*c.took, 50*time.Millisecond), codeLife/2) }
 
 // codeSince returns a reading that began after some time. All who wait share it, so a store has at most one under way.
 func (s *Store) codeSince(ctx context.Context, since time.Time) (*code, error) {
@@ -179,9 +183,10 @@ func (s *Store) readCode() (*code, error) {
 	if err := conn.QueryRow(ctx, codeVersion).Scan(&c.version); err != nil {
 		return nil, err
 	}
+	c.took = time.Since(c.read)
 	if known := s.codes.latest.Load(); known != nil && known.version == c.version {
 		same := *known
-		same.read = c.read
+		same.read, same.took = c.read, c.took
 		s.codes.latest.Store(&same)
 		return &same, nil
 	}

@@ -60,24 +60,24 @@ var ways = []struct {
 	options []keelwright.TxOption
 	run     func(ctx context.Context, db *sql.DB, key string) error
 }{
-	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 12, RoundTrips: 4, Flushes: 2}},
-	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 12, RoundTrips: 3, Flushes: 2}},
-	{name: "steps", limit: sqltest.Cost{Statements: 12, RoundTrips: 4, Flushes: 2}, run: twoSteps},
-	{name: "steps at a store that also takes joined calls", limit: sqltest.Cost{Statements: 14, RoundTrips: 5, Flushes: 2}, run: twoSteps},
-	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 16, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "a handler", payload: "b", limit: sqltest.Cost{Statements: 9, RoundTrips: 4, Flushes: 2}},
+	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 9, RoundTrips: 3, Flushes: 2}},
+	{name: "steps", limit: sqltest.Cost{Statements: 9, RoundTrips: 4, Flushes: 2}, run: twoSteps},
+	{name: "steps at a store that also takes joined calls", limit: sqltest.Cost{Statements: 11, RoundTrips: 5, Flushes: 2}, run: twoSteps},
+	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 12, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		tx, err := db.BeginTx(ctx, nil)
 		if err != nil {
 			return err
 		}
 		return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
 	}},
-	{name: "joined as separate statements", probes: 5, limit: sqltest.Cost{Statements: 21, RoundTrips: 7, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined as separate statements", probes: 5, limit: sqltest.Cost{Statements: 17, RoundTrips: 7, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
-	{name: "joined, and reading its writes", options: []keelwright.TxOption{keelwright.ReadYourWrites()}, probes: 5, limit: sqltest.Cost{Statements: 34, RoundTrips: 9, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
+	{name: "joined, and reading its writes", options: []keelwright.TxOption{keelwright.ReadYourWrites()}, probes: 5, limit: sqltest.Cost{Statements: 30, RoundTrips: 9, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
-	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 33, RoundTrips: 11, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
+	{name: "joined as two transactions, each with a tenant", probes: 7, limit: sqltest.Cost{Statements: 32, RoundTrips: 11, Flushes: 3}, run: func(ctx context.Context, db *sql.DB, key string) (all error) {
 		for _, statement := range []string{insertCount, updateCount} {
 			tx, err := db.BeginTx(ctx, nil)
 			if err != nil {
@@ -125,7 +125,9 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 				client := cluster.Client()
 				cluster.Await("yard")
 				return func(n int) {
-					parts++
+					if parts++; parts == 70 { // the second run's session has loaded its code, and need not wait for a reading
+						sqltest.Check(t, store.ReadCode(t.Context()))
+					}
 					var result keelwright.Result
 					if key := fmt.Sprint(n); way.run == nil {
 						result.ID, err = client.Commit(t.Context(), keelwright.Op{Service: "yard", Payload: []byte(way.payload + key)})

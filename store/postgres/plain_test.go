@@ -209,3 +209,41 @@ func TestNoPartTakesTheThinPathOnAServerThatKeepsNoCounts(t *testing.T) {
 		}
 	}
 }
+
+// The application's own statement loads the new code, so the loan's counts stand still.
+func TestALockForTheSessionIsRefusedThoughItsCodeWasLoadedBetweenTwoLoans(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]string{
+		"at once": `SELECT`, "and the counts were cleared": `SELECT pg_stat_force_next_flush()`} {
+		t.Run(name, func(t *testing.T) {
+			db, ctx := dialect.OfVersion(t, "18").Database(t), t.Context()
+			db.Do(routine("hook() RETURNS trigger", `RETURN NEW`), addTrigger)
+			store, l := open(t, db.DSN, postgres.NoHandler), lend(t, db.DSN)
+			part := uint32(0)
+			book := func() (wasPlain bool, _ error) {
+				part++
+				work, err := l.join(t, store, insertAny)
+				sqltest.Check(t, err)
+				wasPlain, req := postgres.IsPlain(work), sqltest.Request(part, "")
+				if err := work.Prepare(ctx, req); err != nil {
+					return wasPlain, err
+				}
+				return wasPlain, store.Commit(ctx, req.Part)
+			}
+			sqltest.Eventually(t, "a loan takes the thin path", func() bool {
+				sqltest.Check(t, store.ReadCode(ctx))
+				wasPlain, err := book()
+				sqltest.Check(t, err)
+				return wasPlain
+			})
+
+			db.Do(routine("hook() RETURNS trigger", takeLock))
+			for _, own := range []string{insertAny, `SELECT pg_advisory_unlock_all()`, then} {
+				_, err := l.Run(ctx, own)
+				sqltest.Check(t, err)
+			}
+			_, err := book()
+			wantLockRefused(t, "after the application had run the code", err)
+		})
+	}
+}
