@@ -25,8 +25,8 @@ const beforeLoan = `BEGIN; SELECT current_setting('` + readOnlyDefault + `'), 1 
 var beginLoan = `; COMMIT; ` + beginPart + `; SET LOCAL ` + stage + ` = handler; ` + limitIdling + `; `
 
 // open begins the work on a borrowed connection. If it fails, it has returned that.
-func (w *work) open(ctx context.Context, b *borrowed, lockName string) error {
-	opening := append(scriptOf(w.store.workSQL.readNote), w.opening(lockName)...)
+func (w *work) open(ctx context.Context, b *borrowed) error {
+	opening := append(scriptOf(w.store.workSQL.readNote), w.opening()...)
 	badge := badgeOf(opening)
 	var row []string
 	var err error
@@ -44,7 +44,7 @@ func (w *work) open(ctx context.Context, b *borrowed, lockName string) error {
 		b.release(true) // nobody knows how far it got
 		return explainLoan(err)
 	}
-	if err = w.accept(ctx, b, row, lockName); err == nil {
+	if err = w.accept(ctx, b, row); err == nil {
 		err = b.pin(ctx, badge, opening)
 	}
 	if err != nil && w.giveUp(ctx) != nil {
@@ -54,7 +54,7 @@ func (w *work) open(ctx context.Context, b *borrowed, lockName string) error {
 }
 
 // accept takes the results of either opening.
-func (w *work) accept(ctx context.Context, b *borrowed, row []string, lockName string) error {
+func (w *work) accept(ctx context.Context, b *borrowed, row []string) error {
 	wasReadOnly, advisoryLocks, plans, sign := row[0], row[3], row[4], row[5]
 	b.restore = `SELECT set_config('` + readOnlyDefault + `', ` + quote(wasReadOnly) + `, false), ` + w.store.workSQL.writeNote
 	b.caches = cachesFrom(row[6], row[7])
@@ -75,7 +75,7 @@ func (w *work) accept(ctx context.Context, b *borrowed, row []string, lockName s
 	}
 	b.hadNoLocks = !b.isQuick
 	seen, err := w.store.sightings.find(lentSession{w.backend.pid, sign}, func() (seen sighting, err error) {
-		if seen.started, err = w.findSession(ctx, lockName); err == nil && b.isQuick {
+		if seen.started, err = w.findSession(ctx); err == nil && b.isQuick {
 			err = b.readPlans(ctx)
 		}
 		seen.plans = slices.Clip(b.plans)

@@ -1,6 +1,7 @@
 package sqlwork
 
 import (
+	"database/sql"
 	"errors"
 	"fmt"
 	"slices"
@@ -69,6 +70,14 @@ func FindWrite(t Tokens) error {
 		}
 	}
 	return nil
+}
+
+// CheckLevel refuses a transaction that asks for more than READ COMMITTED.
+func CheckLevel(level sql.IsolationLevel) error {
+	if level <= sql.LevelReadCommitted {
+		return nil
+	}
+	return fmt.Errorf("the work of a Keelwright transaction runs at READ COMMITTED, and cannot give %v: lock the rows that you read instead", level)
 }
 
 // CheckIsolation takes the level that the application's own connections get by default, or "" if none was chosen.
