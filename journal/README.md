@@ -175,6 +175,9 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [postgres-speed](postgres-speed.md): Each interface against a bare driver, and what halved the cost of steps and joined calls.
 - [widening-a-counter](widening-a-counter.md): How an abort knows that a change of type left its count alone.
 - [claimed-rows](claimed-rows.md): How others are kept from changing a claimed row, or referring to it.
+- [postgres-thin-path](postgres-thin-path.md): Plain parts skip three guards, and the session's own counts catch a migration.
+- [postgres-tickets](postgres-tickets.md): A ticket goes with its work's opening, and keeps its flush.
+- [postgres-isolation](postgres-isolation.md): REPEATABLE READ and SERIALIZABLE in joined work.
 - [postgres-accounting](postgres-accounting.md): Where a PostgreSQL booking's CPU goes, and what failed to lower it.
 - [versus-runs](versus-runs.md): Every SQL interface from one commit, on eight cores and on 32, beside its aim.
 - [reservations](reservations.md): A held part can be an ordinary row, so many share one commit.
