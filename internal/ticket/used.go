@@ -69,6 +69,12 @@ func OfferIn(ctx context.Context) *Offer {
 	return offer
 }
 
+// WasRecorded is for UseTicket. It reports whether the store's Begin has done its job.
+func WasRecorded(ctx context.Context, key [32]byte) bool {
+	offer := OfferIn(ctx)
+	return offer != nil && offer.Recorded && offer.Key == key
+}
+
 // ErrNoLedger refuses a call at a store that is no [Ledger], where a used ticket could run its handler again.
 var ErrNoLedger = errors.New("the store cannot record used tickets, so it takes no joined calls: " +
 	"give it the method UseTicket, or have its wrapper pass that on, as docs/reference/store-contract.md says")

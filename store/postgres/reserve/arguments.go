@@ -10,19 +10,20 @@ import (
 
 // arguments are what keelwright_batch takes. A session keeps their memory from one batch to the next.
 type arguments struct {
-	locking          bool  // the batch does more than list the held parts
-	rehearsing       bool  // it only runs one outcome, and rolls that back
-	seen, seenToken  int64 // the last row of the log that the batch was worked out from
-	token, horizon   int64 // for the batch's own row; the token is zero if it needs none
-	lockTimeout      string
-	names, epochs    array
-	commits, aborts  parts
-	prepares         parts
-	rewrites         parts // held parts that are written again, with a higher register or to let the horizon pass
-	vetoes, looks    array // the batch relies on the parts in looks, and does not change them
-	floors, releases array
-	claimants, keys  array
-	locks            array
+	locking           bool  // the batch does more than list the held parts
+	rehearsing        bool  // it only runs one outcome, and rolls that back
+	seen, seenToken   int64 // the last row of the log that the batch was worked out from
+	token, horizon    int64 // for the batch's own row; the token is zero if it needs none
+	lockTimeout       string
+	names, epochs     array
+	commits, aborts   parts
+	prepares          parts
+	rewrites          parts // held parts that are written again, with a higher register or to let the horizon pass
+	vetoes, looks     array // the batch relies on the parts in looks, and does not change them
+	floors, releases  array
+	claimants, keys   array
+	locks             array
+	admitted, tickets array // some of the claimants, and the key of each one's ticket
 
 	rewritten []keelwright.Part // only to let the horizon pass
 }
@@ -72,6 +73,7 @@ func (a *arguments) parameters() []parameter {
 		byteas("rewrites", &a.rewrites.keys), byteas("rewrite_details", &a.rewrites.details), jsons("rewrite_effects", &a.rewrites.effects),
 		byteas("vetoes", &a.vetoes), byteas("looks", &a.looks), byteas("floors", &a.floors), byteas("releases", &a.releases),
 		byteas("claimants", &a.claimants), byteas("keys", &a.keys), {"locks", "bigint[]", a.locks.of(pgtype.Int8OID)},
+		byteas("admitted", &a.admitted), byteas("ticket_keys", &a.tickets),
 	}
 }
 
