@@ -23,15 +23,15 @@ import (
 // of each use of a session, and a use that lacks either counts as one that has loaded code.
 const (
 	// catalogReads is an expression for the counts. It is null if the server keeps none.
+	// The tables are pg_class, pg_proc, pg_type, pg_constraint, pg_operator and pg_cast, whose ids never change.
 	catalogReads = `CASE WHEN pg_catalog.current_setting('track_counts')::pg_catalog.bool THEN pg_catalog.concat_ws(' ', ` +
-		blocksOf + `pg_class'` + asTable + `, ` + blocksOf + `pg_proc'` + asTable + `, ` +
-		blocksOf + `pg_type'` + asTable + `, ` + blocksOf + `pg_constraint'` + asTable + `, ` +
-		blocksOf + `pg_operator'` + asTable + `, ` + blocksOf + `pg_cast'` + asTable + `) END`
-	blocksOf, asTable = `pg_catalog.pg_stat_get_xact_blocks_fetched('pg_catalog.`, `::pg_catalog.regclass)`
+		blocksOf + `(1259), ` + blocksOf + `(1255), ` + blocksOf + `(1247), ` +
+		blocksOf + `(2606), ` + blocksOf + `(2617), ` + blocksOf + `(2605)) END`
+	blocksOf = `pg_catalog.pg_stat_get_xact_blocks_fetched`
 
 	// fenceReads begins a call that takes the fence's object id. Each opening reads that table, so its count is 0
 	// only if the counts have been cleared since, as they may be after a transaction has ended early.
-	fenceReads = `pg_catalog.pg_stat_get_xact_blocks_fetched(`
+	fenceReads = blocksOf + `(`
 
 	// noteCatalogReads gives the counts too, and keeps them for the condition below until the transaction ends.
 	noteCatalogReads = `pg_catalog.set_config('keelwright.reads', ` + catalogReads + `, true)`

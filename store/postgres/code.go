@@ -119,6 +119,7 @@ const (
 type codeReader struct {
 	latest  atomic.Pointer[code]
 	reading singleflight.Group
+	missed  atomic.Int64 // parts whose sessions were newer than the reading, since the last began
 }
 
 // code returns a reading that is younger than codeLife. A busy store does not wait for one.
@@ -137,11 +138,15 @@ func (s *Store) code(ctx context.Context) (*code, error) {
 // codeFor returns the latest reading, if any, without waiting. It begins another if that is too old for a session.
 func (s *Store) codeFor(session *caches) *code {
 	known := s.codes.latest.Load()
-	if known == nil || !session.filled.Before(known.read) && time.Since(known.read) >= known.rest() {
+	if known == nil || !session.filled.Before(known.read) &&
+		s.codes.missed.Add(1) >= missesPerReading && time.Since(known.read) >= known.rest() {
 		s.beginReading()
 	}
 	return known
 }
+
+// missesPerReading is how many parts do without the thin path before a reading is made for their sake.
+const missesPerReading = 8
 
 // rest is how long sessions that have loaded code wait for the next reading, which keeps those to 2% of the time.
 func (c *code) rest() time.Duration { return min(max(50*c.took, 50*time.Millisecond), codeLife/2) }
@@ -179,6 +184,7 @@ func (s *Store) readCode() (*code, error) {
 	defer cancel()
 	conn, release := s.spare(ctx)
 	defer release()
+	s.codes.missed.Store(0)
 	c := &code{read: time.Now(), settable: map[string]bool{"role": true, "session_authorization": true}}
 	if err := conn.QueryRow(ctx, codeVersion).Scan(&c.version); err != nil {
 		return nil, err
