@@ -98,7 +98,7 @@ func (c *caches) opened(counts string, tripsAhead int32) {
 
 // areIn reports whether a reading has all the code that the session had as its transaction began.
 func (c *caches) areIn(reading *code) bool {
-	return reading != nil && c.first != "" && c.filled.Before(reading.read)
+	return reading != nil && c.first != "" && c.filled.Before(reading.judged)
 }
 
 // endUse takes the counts after the last of the application's code, and reports whether they have stood still.

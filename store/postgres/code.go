@@ -26,8 +26,7 @@ const codeLife = time.Second
 // It spares a vote some care only as caches.go allows.
 type code struct {
 	version string
-	read    time.Time     // just before that was
-	took    time.Duration // to read the version
+	read    time.Time // just before that was
 
 	texts map[string]string // all that each name stands for or leads to, with the transactions that wrote it
 
@@ -50,17 +49,23 @@ type code struct {
 	reachesLocal map[string]func(sql string) bool
 
 	effects *effects
+	names   string        // their version
+	judged  time.Time     // just before both versions were last read, which is only done for sessions that need it
+	took    time.Duration // to read them
 }
 
 const (
-	// codeVersion changes with any of the code, and with the names that lead to it.
+	// codeVersion changes with any of the code.
 	codeVersion = `SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (SELECT xmin FROM pg_catalog.pg_proc WHERE oid >= 16384
 		UNION ALL SELECT xmin FROM pg_catalog.pg_rewrite WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_policy
 		UNION ALL SELECT xmin FROM pg_catalog.pg_attrdef UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE NOT tgisinternal
 		UNION ALL SELECT xmin FROM pg_catalog.pg_constraint WHERE oid >= 16384 AND contype IN ('c', 'f') UNION ALL SELECT xmin FROM pg_catalog.pg_inherits
-		UNION ALL SELECT xmin FROM pg_catalog.pg_operator WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= 16384
-		UNION ALL SELECT xmin FROM pg_catalog.pg_class WHERE oid >= 16384 AND relpersistence <> 't'
-		UNION ALL SELECT xmin FROM pg_catalog.pg_type WHERE oid >= 16384 AND typtype = 'd') AS code`
+		UNION ALL SELECT xmin FROM pg_catalog.pg_operator WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_catalog.pg_cast WHERE oid >= 16384) AS code`
+
+	// namesVersion changes with the rest of what effects depend on: the names of tables, their indexes, and domains.
+	namesVersion = `SELECT count(*) || ' ' || coalesce(sum(xmin::text::bigint), 0) FROM (
+		SELECT xmin FROM pg_catalog.pg_class WHERE oid >= 16384 AND relpersistence <> 't'
+		UNION ALL SELECT xmin FROM pg_catalog.pg_type WHERE oid >= 16384 AND typtype = 'd') AS names`
 
 	// Only pg_depend has an index that finds the constraint triggers.
 	isDeferring = `EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 'pg_catalog.pg_trigger'::regclass AND classid = 'pg_catalog.pg_constraint'::regclass
@@ -119,7 +124,7 @@ const (
 type codeReader struct {
 	latest  atomic.Pointer[code]
 	reading singleflight.Group
-	missed  atomic.Int64 // parts whose sessions were newer than the reading, since the last began
+	missed  atomic.Int64 // parts whose sessions were newer than the reading, since it was judged
 }
 
 // code returns a reading that is younger than codeLife. A busy store does not wait for one.
@@ -135,21 +140,25 @@ func (s *Store) code(ctx context.Context) (*code, error) {
 	return s.codeSince(ctx, time.Now().Add(-codeLife))
 }
 
-// codeFor returns the latest reading, if any, without waiting. It begins another if that is too old for a session.
+// codeFor returns the latest reading, if any, without waiting. It may begin another if that is too old for a session.
 func (s *Store) codeFor(session *caches) *code {
 	known := s.codes.latest.Load()
-	if known == nil || !session.filled.Before(known.read) &&
-		s.codes.missed.Add(1) >= missesPerReading && time.Since(known.read) >= known.rest() {
+	if known == nil {
 		s.beginReading()
+	} else if !session.filled.Before(known.judged) {
+		if s.codes.missed.Add(1); s.codes.needsJudging(known) {
+			s.beginReading()
+		}
 	}
 	return known
 }
 
-// missesPerReading is how many parts do without the thin path before a reading is made for their sake.
-const missesPerReading = 8
-
-// rest is how long sessions that have loaded code wait for the next reading, which keeps those to 2% of the time.
-func (c *code) rest() time.Duration { return min(max(50*c.took, 50*time.Millisecond), codeLife/2) }
+// needsJudging reports whether enough parts have done without the thin path, for long enough, to be worth a reading.
+// Sessions that keep loading code thus get one for every eight parts at most, for 2% of the time, or two a second.
+func (r *codeReader) needsJudging(known *code) bool {
+	missed, age := r.missed.Load(), time.Since(known.judged)
+	return missed > 0 && age >= codeLife/2 || missed >= 8 && age >= max(50*known.took, 50*time.Millisecond)
+}
 
 // codeSince returns a reading that began after some time. All who wait share it, so a store has at most one under way.
 func (s *Store) codeSince(ctx context.Context, since time.Time) (*code, error) {
@@ -184,15 +193,24 @@ func (s *Store) readCode() (*code, error) {
 	defer cancel()
 	conn, release := s.spare(ctx)
 	defer release()
-	s.codes.missed.Store(0)
 	c := &code{read: time.Now(), settable: map[string]bool{"role": true, "session_authorization": true}}
 	if err := conn.QueryRow(ctx, codeVersion).Scan(&c.version); err != nil {
 		return nil, err
 	}
-	c.took = time.Since(c.read)
-	if known := s.codes.latest.Load(); known != nil && known.version == c.version {
+	known := s.codes.latest.Load()
+	isSame := known != nil && known.version == c.version
+	if isSame && !s.codes.needsJudging(known) {
+		c.names, c.judged, c.took = known.names, known.judged, known.took
+	} else {
+		s.codes.missed.Store(0)
+		if err := conn.QueryRow(ctx, namesVersion).Scan(&c.names); err != nil {
+			return nil, err
+		}
+		c.judged, c.took = c.read, time.Since(c.read)
+	}
+	if isSame && known.names == c.names {
 		same := *known
-		same.read, same.took = c.read, c.took
+		same.read, same.judged, same.took = c.read, c.judged, c.took
 		s.codes.latest.Store(&same)
 		return &same, nil
 	}
