@@ -130,6 +130,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [run-to-completion](run-to-completion.md): One thread takes a prepare from the packet to the vote.
 - [a-cold-service](a-cold-service.md): What a quiet service pays for each batch, and what made that cheaper.
 - [a-shorter-path](a-shorter-path.md): Fewer allocations, maps and pages for each part, and why that does not halve its cost.
+- [a-services-short-path](a-services-short-path.md): Prepares and their sync back to back, through the one participant; cheaper steps and epochs.
+- [a-warm-start](a-warm-start.md): What a cold pointer costs, and fetching a service's busiest memory all at once.
 - [the-slowest-bookings](the-slowest-bookings.md): Which bookings make the p99, and what shortens their wait.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
