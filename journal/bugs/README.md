@@ -919,6 +919,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [report-1](report-1-the-pool-read-the-old-primary.md) | After a MySQL or MariaDB switchover, the pool denied confirmed writes | fixed |
 | [report-2](report-2-the-binary-log-has-aborted-parts.md) | Readers of MariaDB's and MySQL's binary log see aborted parts | a limit |
 | [report-3](report-3-a-new-password-left-a-part-locked.md) | After a change of the password, a committed part kept its locks | fixed in PostgreSQL |
+| [report-5](report-5-an-idle-service-kept-its-database-busy.md) | An idle service kept its database busy | open |
 | [review-1](review-1-a-broker-dropped-an-acknowledged-event.md) | A broker dropped an event that it had acknowledged | fixed |
 | [review-2](review-2-a-standby-on-an-old-timeline.md) | A standby on an old timeline passed for a copy | fixed |
 | [shard-6001](shard-6001-a-move-left-an-undeclared-table-behind.md) | A move left the rows of an undeclared table behind | fixed |
