@@ -234,7 +234,7 @@ func TestALockForTheSessionIsRefusedThoughItsCodeWasLoadedBetweenTwoLoans(t *tes
 				sqltest.Check(t, store.ReadCode(ctx))
 				wasPlain, err := book()
 				sqltest.Check(t, err)
-				return wasPlain
+				return wasPlain && part > 12 // by when the server has made its last plan
 			})
 
 			db.Do(routine("hook() RETURNS trigger", takeLock))
@@ -242,7 +242,15 @@ func TestALockForTheSessionIsRefusedThoughItsCodeWasLoadedBetweenTwoLoans(t *tes
 				_, err := l.Run(ctx, own)
 				sqltest.Check(t, err)
 			}
-			_, err := book()
+			wasPlain, err := book()
+			if wasPlain {
+				t.Error("the loan trusted a reading from before the code")
+			}
+			if errors.Is(err, keelwright.ErrConflict) { // a quick opening has not counted the locks, and the next will
+				_, err = l.Run(ctx, `SELECT pg_advisory_unlock_all()`)
+				sqltest.Check(t, err)
+				_, err = book()
+			}
 			wantLockRefused(t, "after the application had run the code", err)
 		})
 	}
