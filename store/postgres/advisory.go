@@ -9,10 +9,11 @@ import (
 	"time"
 )
 
-// An advisory lock for the session is refused after each of the application's transactions, since only a lock that outlasts a
-// commit can be meant to cover one. Only the server's whole table of locks shows it. To read that can take longer than all the
-// rest of a part, and holds up every other session meanwhile. So a vote that reads it does so for all of the store's work, and
-// spares each that it finds with no such lock, and that has run nothing since. Most work needs no look at all: see plain.go.
+// An advisory lock for the session is refused after each of the application's transactions, since only a lock that
+// outlasts a commit can be meant to cover one. Only the server's whole table of locks shows it. To read that can take
+// longer than all the rest of a part, and holds up every other session meanwhile. So a vote that reads it does so for
+// all of the store's work, and spares each that it finds with no such lock, and that has run nothing since. Most work
+// needs no look at all: see plain.go.
 
 // A prepared transaction cannot keep such a lock, and the application releases it even sooner.
 var errSessionLock = errors.New("postgres: an advisory lock for the session would end before others can see the changes of a Keelwright transaction: " +

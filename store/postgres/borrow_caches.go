@@ -27,7 +27,8 @@ func readNote(fence string) string {
 }
 
 func cachesFrom(note, counts string) *caches {
-	if fields := strings.Split(note, "/"); len(fields) == 3 && fields[0] == noteWriter && counts != "" && fields[2] == counts {
+	fields := strings.Split(note, "/")
+	if len(fields) == 3 && fields[0] == noteWriter && counts != "" && fields[2] == counts {
 		if since, err := strconv.ParseInt(fields[1], 10, 64); err == nil {
 			return &caches{filled: noteOrigin.Add(time.Duration(since))}
 		}

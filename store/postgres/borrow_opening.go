@@ -56,7 +56,8 @@ func (w *work) open(ctx context.Context, b *borrowed) error {
 // accept takes the results of either opening.
 func (w *work) accept(ctx context.Context, b *borrowed, row []string) error {
 	wasReadOnly, advisoryLocks, plans, sign := row[0], row[3], row[4], row[5]
-	b.restore = `SELECT set_config('` + readOnlyDefault + `', ` + quote(wasReadOnly) + `, false), ` + w.store.workSQL.writeNote
+	b.restore = `SELECT set_config('` + readOnlyDefault + `', ` + quote(wasReadOnly) + `, false), ` +
+		w.store.workSQL.writeNote
 	b.caches = cachesFrom(row[6], row[7])
 	w.caches = b.caches
 	b.plans, b.knowsAllPlans = strings.Fields(plans), !b.isQuick

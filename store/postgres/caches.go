@@ -24,8 +24,8 @@ import (
 const (
 	// catalogReads is an expression for the counts. It is null if the server keeps none.
 	// The tables are pg_class, pg_proc, pg_type, pg_constraint, pg_operator and pg_cast, whose ids never change.
-	catalogReads = `CASE WHEN pg_catalog.current_setting('track_counts')::pg_catalog.bool THEN pg_catalog.concat_ws(' ', ` +
-		blocksOf + `(1259), ` + blocksOf + `(1255), ` + blocksOf + `(1247), ` +
+	catalogReads = `CASE WHEN pg_catalog.current_setting('track_counts')::pg_catalog.bool
+		THEN pg_catalog.concat_ws(' ', ` + blocksOf + `(1259), ` + blocksOf + `(1255), ` + blocksOf + `(1247), ` +
 		blocksOf + `(2606), ` + blocksOf + `(2617), ` + blocksOf + `(2605)) END`
 	blocksOf = `pg_catalog.pg_stat_get_xact_blocks_fetched`
 

@@ -21,9 +21,9 @@ import (
 // codeLife is how long a reading of the catalog is used. To read it for each part could take longer than all the rest of that.
 const codeLife = time.Second
 
-// code is what the store knows of a database's routines, views, policies and triggers. It makes the store take more care
-// at one of the application's commits. What it lacks is left until the vote, as it would be in any one transaction.
-// It spares a vote some care only as caches.go allows.
+// code is what the store knows of a database's routines, views, policies and triggers. It makes the store take more
+// care at one of the application's commits. What it lacks is left until the vote, as it would be in any one
+// transaction. It spares a vote some care only as caches.go allows.
 type code struct {
 	version string
 	read    time.Time // just before that was
@@ -94,8 +94,9 @@ const (
 		) AS attached (relation, routine, tree, writer) JOIN pg_catalog.pg_class c ON c.oid = relation LEFT JOIN pg_catalog.pg_proc p ON p.oid = routine
 	) AS code (name, text, tree, writer) ORDER BY 1, 4, 2, 3`
 
-	// readLinks has the routines and tables that each name leads to with no text: by a view, a default, a policy, a check, an index, a cascade or a partition.
-	// The name is empty for an operator, a cast or a domain, which any statement may use.
+	// readLinks has the routines and tables that each name leads to with no text: by a view, a default, a policy, a
+	// check, an index, a cascade or a partition. The name is empty for an operator, a cast or a domain, which any
+	// statement may use.
 	readLinks = `SELECT DISTINCT lower(coalesce(owner.relname, caller.proname, '')), lower(coalesce(callee.proname, used.relname)) FROM (
 		SELECT CASE classid
 			WHEN 'pg_catalog.pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_catalog.pg_rewrite WHERE oid = objid)
@@ -110,7 +111,8 @@ const (
 		FROM pg_catalog.pg_depend WHERE refobjid >= 16384 AND (
 			refclassid = 'pg_catalog.pg_class'::regclass AND classid = ANY ('{pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_proc}'::regclass[])
 			OR refclassid = 'pg_catalog.pg_proc'::regclass AND (classid = ANY ('{pg_catalog.pg_rewrite, pg_catalog.pg_policy, pg_catalog.pg_proc, pg_catalog.pg_attrdef,
-					pg_catalog.pg_trigger, pg_catalog.pg_constraint, pg_catalog.pg_operator, pg_catalog.pg_cast, pg_catalog.pg_class}'::regclass[])
+					pg_catalog.pg_trigger, pg_catalog.pg_constraint, pg_catalog.pg_operator, pg_catalog.pg_cast,
+					pg_catalog.pg_class}'::regclass[])
 				OR classid = 'pg_catalog.pg_type'::regclass AND objid IN (SELECT oid FROM pg_catalog.pg_type WHERE typtype = 'd')))
 		UNION ALL SELECT confrelid, NULL, conrelid, NULL FROM pg_catalog.pg_constraint WHERE contype = 'f' AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))
 		UNION ALL SELECT inhparent, NULL, inhrelid, NULL FROM pg_catalog.pg_inherits

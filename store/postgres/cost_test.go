@@ -125,7 +125,7 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 				client := cluster.Client()
 				cluster.Await("yard")
 				return func(n int) {
-					if parts++; parts == 70 { // the second run's session has loaded its code, and need not wait for a reading
+					if parts++; parts == 70 { // the second run's session has loaded its code by now
 						sqltest.Check(t, store.ReadCode(t.Context()))
 					}
 					var result keelwright.Result

@@ -25,16 +25,19 @@ import (
 // The server finds a failure of serialization at the latest as it prepares, so none comes after the vote.
 
 var (
-	errNotOnlyTransaction = errors.New("postgres: a transaction at REPEATABLE READ or SERIALIZABLE must be all that a Keelwright " +
-		"transaction does at its service, since they share a snapshot: move the other statements into it, and leave retries to Run")
+	errNotOnlyTransaction = errors.New("postgres: a transaction at REPEATABLE READ or SERIALIZABLE must be " +
+		"all that a Keelwright transaction does at its service, since they share a snapshot: " +
+		"move the other statements into it, and leave retries to Run")
 
-	errLockAfterSnapshot = errors.New("postgres: at REPEATABLE READ or SERIALIZABLE a Keelwright transaction has its snapshot " +
-		"from BeginTx, so LOCK would not show it the latest rows: lock the rows that you read, or use READ COMMITTED")
+	errLockAfterSnapshot = errors.New("postgres: at REPEATABLE READ or SERIALIZABLE a Keelwright transaction " +
+		"has its snapshot from BeginTx, so LOCK would not show it the latest rows: " +
+		"lock the rows that you read, or use READ COMMITTED")
 )
 
 // snapshotLevels has the levels at which a transaction keeps its snapshot, as pgx names them.
 var snapshotLevels = map[sql.IsolationLevel]string{
-	sql.LevelRepeatableRead: "repeatable read", sql.LevelSnapshot: "repeatable read", sql.LevelSerializable: "serializable",
+	sql.LevelRepeatableRead: "repeatable read", sql.LevelSnapshot: "repeatable read",
+	sql.LevelSerializable: "serializable",
 }
 
 // isolate is [sqlwork.Commits.Isolate].
@@ -64,7 +67,8 @@ type claim struct {
 
 const claimAgain = `INSERT INTO keelwright_claim VALUES ($1::bytea, $2::bytea, nullif($3::text, '')::bigint)`
 
-var errClaimLost = &pgconn.PgError{Severity: "ERROR", Code: serializationFailure, Message: "another try has committed the key"}
+var errClaimLost = &pgconn.PgError{Severity: "ERROR", Code: serializationFailure,
+	Message: "another try has committed the key"}
 
 // reopen has the session keep the work's lock between the two transactions. If it fails, so does every later use.
 func (w *work) reopen(ctx context.Context, level string) error {

@@ -38,7 +38,8 @@ var resetSession = scriptOf(`RESET ALL`, finishReset)
 const finishReset = `SELECT pg_catalog.num_nulls(pg_catalog.set_config('session_authorization', NULL, false), pg_catalog.set_config('role', NULL, false),
 	pg_catalog.pg_advisory_unlock_all()), ` + readEnd
 
-// readEnd has three columns. Two decide whether what its round trip has done is durable, and [caches.endUse] takes the last.
+// readEnd has three columns. Two decide whether what its round trip has done is durable, and [caches.endUse] takes the
+// last.
 const readEnd = `pg_catalog.current_setting('synchronous_standby_names'), pg_catalog.current_setting('fsync'), ` +
 	`CASE WHEN ` + fenceReads + `pg_catalog.current_setting('` + fenceSetting + `')::pg_catalog.oid) <> 0 THEN ` +
 	catalogReads + ` END`

@@ -22,7 +22,8 @@ func (db *Database) ledger() ledger {
 	return store.(ledger)
 }
 
-// beginWith begins some work as a service does for a call with a ticket. It returns the context of that call's UseTicket.
+// beginWith begins some work as a service does for a call with a ticket. It returns the context of that call's
+// UseTicket.
 func beginWith(t *testing.T, store ledger, name, key byte) (context.Context, keelwright.Work, error) {
 	ctx := ticket.WithOffer(t.Context(), &ticket.Offer{Key: [32]byte{key}})
 	work, err := store.Begin(ctx, "yard", keelwright.WorkInfo{Name: [16]byte{name}, Joined: true})

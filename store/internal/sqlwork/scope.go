@@ -77,7 +77,8 @@ func CheckLevel(level sql.IsolationLevel) error {
 	if level <= sql.LevelReadCommitted {
 		return nil
 	}
-	return fmt.Errorf("the work of a Keelwright transaction runs at READ COMMITTED, and cannot give %v: lock the rows that you read instead", level)
+	return fmt.Errorf("the work of a Keelwright transaction runs at READ COMMITTED, and cannot give %v: "+
+		"lock the rows that you read instead", level)
 }
 
 // CheckIsolation takes the level that the application's own connections get by default, or "" if none was chosen.
