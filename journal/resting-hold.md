@@ -7,7 +7,7 @@ A fixed hold will not do either. That prototype failed up to 68% of its bookings
 ## How it was measured
 
 Two runs of one build differ by more than these settings do. So the settings took turns within one run of `harborline`, in random order, for 0.8 s at a time and four times each.
-The machines had 32 cores and ran nothing else. The switches and the scripts are at `9e73b5e3`, on top of the prototype.
+The machines had 32 cores and ran nothing else. The switches and the scripts are at `897a3ea3`, on top of the prototype.
 
 | fixed hold, ms | p50, ms | p99, ms | CPU a booking, µs | mean queue, ms |
 | --: | --: | --: | --: | --: |
