@@ -11,6 +11,9 @@ const (
 	// LockTime is P4's five seconds.
 	LockTime = 5 * time.Second
 
+	// Lease is how long a service keeps work that is not prepared; see package steps.
+	Lease = 2700 * time.Millisecond
+
 	// MinVoteTime is left to a transaction that arrives with its vote deadline spent.
 	MinVoteTime = 500 * time.Millisecond
 
