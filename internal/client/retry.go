@@ -36,6 +36,9 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 			avoid = group
 			continue
 		}
+		if c.outwaitLingering(ctx, p, last, err, retries) {
+			continue
+		}
 		pause, again := c.pauseBeforeRetry(p, last, err, retries)
 		if !again {
 			return last.commit, err

@@ -147,6 +147,20 @@ func TestAKeyThatIsWantedTooOftenSaysSoUntilItIsNot(t *testing.T) {
 	})
 }
 
+func TestASlowHolderDoesNotLeaveItsKeyContended(t *testing.T) {
+	withHolder(t, lock, func(q queue) {
+		for range 2 * contendedAt {
+			wantErr(q.T, prepare(q.Context(), q.db, 9, lock), keelwright.ErrConflict)
+		}
+		time.Sleep(slowHold)
+		q.commit(10)
+		check(q, prepare(q.Context(), q.db, 11, lock))
+		if err := prepare(q.Context(), q.db, 9, lock); err == nil || errors.Is(err, keelwright.ErrContended) {
+			q.Fatalf("after its holder has gone: %v", err)
+		}
+	})
+}
+
 // afterOneHold leaves part 50 holding a key that is usually held for a given time.
 func afterOneHold(t *testing.T, hold time.Duration, f func(q queue)) {
 	withHolder(t, lock, func(q queue) {

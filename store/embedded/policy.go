@@ -52,6 +52,9 @@ func (c *claim) maxWait(now time.Time) time.Duration {
 
 // noteHold takes the time for which a row was held exclusively. One long hold moves the estimate little.
 func (r *row) noteHold(hold time.Duration) {
+	if hold >= slowHold {
+		r.pressure = 0
+	}
 	if r.usualHold == 0 {
 		r.usualHold = min(hold, maxWait)
 	} else {
@@ -62,6 +65,9 @@ func (r *row) noteHold(hold time.Duration) {
 // contendedAt is how many more denials than grants show that a key is wanted more often than it
 // can be given. A retry then wins it only by taking it from somebody else.
 const contendedAt = 16
+
+// The denials during a slowHold say more of its holder than of the demand for the key, and end with it.
+const slowHold = time.Second
 
 // deny counts a claim that was turned away, and returns its error.
 func (r *row) deny() error {

@@ -70,9 +70,12 @@ func (c *Contention) Ended(cuts int, took time.Duration, conflict bool, inFlight
 // stuck, and no bound would help it. Its first try has been counted by now, so a later one is excused in its place.
 func (c *Contention) Retried(retries uint8) {
 	if retries == hopelessRetries {
-		c.excuses = min(c.excuses+1, maxExcuses)
+		c.Excuse()
 	}
 }
+
+// Excuse puts one of the next conflicts down to a holder that no bound would hurry.
+func (c *Contention) Excuse() { c.excuses = min(c.excuses+1, maxExcuses) }
 
 // Covers reports whether a try needs room after so many retries. Such hopeless work must not use up the room of the
 // rest.
