@@ -910,6 +910,8 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [adopt-7](adopt-7-mysql-crashes-if-it-detaches-votes.md) | With the guide's grants, joined overload crashed MySQL 8.4 | fixed |
 | [core-6001](core-6001-a-zone-lost-its-last-writes.md) | One power cut in a zone turned told commits into aborts | fixed |
 | [check-7101](check-7101-five-answers-presumed-by-luck.md) | After three of six restarted, an epoch's aborts were presumed by luck | fixed |
+| [grow-2](grow-2-a-slow-service-fails-other-work.md) | With keys or in steps, a slow service failed bookings that did not need it | open in part, for steps |
+| [report-9](report-9-wide-rows-moved-in-quadratic-time.md) | A slot of wide rows moved in quadratic time | fixed |
 | [grow-3](grow-3-one-database-fails-every-service.md) | With one of three acceptors away, one database's outage failed most bookings of every service | fixed |
 | [grow-4](grow-4-memory-grows-while-a-database-is-down.md) | While its database was down, a service's memory grew with every booking that it was sent | fixed |
 | [guard-6001](guard-6001-the-agent-called-an-open-socket.md) | The agent called a service's socket that anybody could write to | fixed |
