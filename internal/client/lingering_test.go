@@ -13,7 +13,8 @@ import (
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
-// A slowFleet has rows that tries of Run lock one step at a time. One piece of work in four also calls a service that takes 2 s.
+// A slowFleet has rows that tries of Run lock one step at a time. One piece of work in four also calls a
+// service that takes 2 s.
 type slowFleet struct {
 	*testing.T
 	Client

@@ -36,7 +36,8 @@ func TestAServiceThatDiesWhileAMemberStaysAwayKeepsNoOthersLocks(t *testing.T) {
 // If A and C could commit in ballot 0, A's snapshot would leave B no trace of it.
 func TestALeftOutMemberHasNoSayInBallotZero(t *testing.T) {
 	t.Parallel()
-	for name, distance := range map[string]time.Duration{"through the coordinator": 0, "on the direct path": 10 * time.Millisecond} {
+	paths := map[string]time.Duration{"through the coordinator": 0, "on the direct path": 10 * time.Millisecond}
+	for name, distance := range paths {
 		t.Run(name, func(t *testing.T) {
 			r := startWithoutC(t, rigSetup{})
 			r.distance = distance
@@ -96,7 +97,8 @@ func TestALeftOutSeriesAsksEveryServiceAfterARestart(t *testing.T) {
 	r.requireWaitUntil(func() { r.up("vessel") }, "port applies t1")
 }
 
-// This is why core-5103 stays. At the end A, B and port hold just what they do in its test, where they would have to commit.
+// This is why core-5103 stays. At the end A, B and port hold just what they do in its test, where they
+// would have to commit.
 func TestALeftOutSeriesIsNotDecidedByAReplacedMachineAndASnapshot(t *testing.T) {
 	t.Parallel()
 	r, same := startRig(t, rigSetup{spare: true}), startRig(t, rigSetup{spare: true})

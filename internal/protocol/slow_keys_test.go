@@ -8,13 +8,15 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
 
-// submitBehindASlowVessel begins t2 once vessel is known to be slow. The replicas say which services have open work for it.
+// submitBehindASlowVessel begins t2 once vessel is known to be slow. The replicas say which services have
+// open work for it.
 func submitBehindASlowVessel(t *testing.T, replicas ...protocol.Replica) *rig {
 	r := startRig(t, rigSetup{})
 	r.delay("vessel", "Prepare")
 	r.submit("A")
 	r.run(50 * time.Millisecond)
-	m := protocol.Submit{Ops: []protocol.Op{{Service: "port", Payload: []byte("2")}, {Service: "vessel"}}, Replicas: replicas}
+	ops := []protocol.Op{{Service: "port", Payload: []byte("2")}, {Service: "vessel"}}
+	m := protocol.Submit{Ops: ops, Replicas: replicas}
 	m.ID = m.Roster().ID(r.process("A").acceptor().Status().Notice.Epoch)
 	r.submits["t2"], r.names[m.ID] = m, "t2"
 	r.call(m)

@@ -40,7 +40,8 @@ func (w *world) owedWithoutOtherServices(g *group, x wait) time.Duration {
 	}
 	included := slices.DeleteFunc(slices.Clone(g.members), func(a *acceptor) bool { return away.members.Has(a.member) })
 	for _, a := range g.members {
-		if a.replaces != nil || !away.members.Has(a.member) && w.talkingToAll(a.process, included) > away.savedAt-reconnectTime {
+		inTouch := w.talkingToAll(a.process, included) <= away.savedAt-reconnectTime
+		if a.replaces != nil || !away.members.Has(a.member) && !inTouch {
 			return protocol.Never
 		}
 	}
