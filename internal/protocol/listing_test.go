@@ -194,6 +194,18 @@ func TestAnUnlistedVoteForAnothersTransactionListsNothing(t *testing.T) {
 	}
 }
 
+func TestAnUnlistedVoteIsKeptOnceHoweverOftenItComes(t *testing.T) {
+	t.Parallel()
+	l := newListingStory()
+	l.unanswered()
+	vote := heard[protocol.UnlistedVote](l)[0]
+	l.heard = nil
+	l.hand(l.voter, l.acceptors[0], vote)
+	if l.run(20 * time.Millisecond); len(heard[protocol.ListParts](l)) > 0 {
+		t.Error("the coordinator keeps it again")
+	}
+}
+
 func TestAServiceShowsAPartThatItsCoordinatorCannotList(t *testing.T) {
 	t.Parallel()
 	for story, sign := range map[string]func(*listingStory, protocol.Part, protocol.ListParts){
@@ -207,7 +219,7 @@ func TestAServiceShowsAPartThatItsCoordinatorCannotList(t *testing.T) {
 			l.hand(l.acceptors[1], l.voter, protocol.Inquiry{ID: part.ID, Service: part.Service})
 		},
 		"time passes": func(l *listingStory, _ protocol.Part, _ protocol.ListParts) {
-			l.machine().Reviewed(l.now+time.Second/2, nil, true)
+			l.machine().Reviewed(l.now+time.Second, nil, true)
 		},
 	} {
 		l := newListingStory()

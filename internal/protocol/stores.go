@@ -108,7 +108,7 @@ type (
 		Post    uint32 // the version of the post that it has taken in, and saved
 		Marks   []StoreMark
 		NewDisk bool // its disk began empty, and has yet to be told of every name by all the other members
-		Lists   bool // it would list the participant's parts for a coordinator; see [ListParts]
+		Lists   bool // it would list the participant's parts for a coordinator, and soon; see [ListParts]
 	}
 
 	// Commits is one piece of the answer to [Post.Check]: every part that the acceptor knows the participant's services to

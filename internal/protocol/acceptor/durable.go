@@ -21,6 +21,7 @@ type durableLog struct {
 	synced       uint64        // index of the last record on disk
 	unsynced     []pendingSync // what waits for the difference, oldest first
 	waitingSince protocol.Time // when the disk last finished a sync, or was given work while idle
+	syncTime     time.Duration // smoothed
 }
 
 // A pendingSync is a reply or an action that may not happen before a record is on disk.
@@ -66,6 +67,7 @@ func (a *Acceptor) Synced(now protocol.Time, index uint64) {
 		return
 	}
 	a.measures.Sync.add(now - a.log.waitingSince)
+	a.log.syncTime += (now - a.log.waitingSince - a.log.syncTime) / 4
 	a.now, a.log.synced, a.log.waitingSince = now, index, now
 	n := 0
 	for ; n < len(a.log.unsynced) && a.log.unsynced[n].index <= index; n++ {

@@ -75,7 +75,11 @@ const (
 	maxUndiscarded = 32
 
 	// coordinatorsTurn is how long a coordinator has to list a part, before we show it ourselves at the next review.
-	coordinatorsTurn = 200 * time.Millisecond
+	// If it were shorter, a mere queue would have every part shown as well, and so grow.
+	coordinatorsTurn = 500 * time.Millisecond
+
+	// A coordinator that is so far away gets no turn: if it died, we would be short of time to show the part.
+	farCoordinator = 100 * time.Millisecond
 
 	// shownFor is how long we remember having shown a part for a report, which spares a ballot's second phase the wait.
 	shownFor = 5 * time.Second
