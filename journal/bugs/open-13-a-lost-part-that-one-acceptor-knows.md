@@ -37,6 +37,8 @@ A newcomer that waits for every acceptor would cost commits nothing, but no serv
 | The embedded store (a throwaway trial: `showsEveryPart` is always true) | A coordinator's death at a round trip of 600 ms, in 30 seeds | The worst wait was 3.97 s. | Two broke P4, with 5.08 s at worst. |
 | The same | `restart-on-slow-disks.toml`, once without and four times with, on three cores | 15% of the bookings failed, and each took 17 packets. | 37 to 39% failed in the three runs that were counted, with 33 to 35 packets. P4 held, with 4.1 to 4.9 s. |
 
+A third came once [the coordinator listed parts](../the-coordinator-lists.md#the-embedded-store). That spares the services' packets. But it cost the main job's acceptors about a third more CPU, and raised its p99 from about 10 ms to 18. To list at admission was little cheaper.
+
 The stops are [part-1103](part-1103-an-untold-abort-holds-up-new-work.md): a store of an application's own keeps no note of its aborts, so each recent one looks like a lost part. The first attempt also does nothing for a failover under a running process, which only the count can show.
 
 An embedded store cannot tell a restore from a crash by its files, since its backup is a snapshot of the volume.
