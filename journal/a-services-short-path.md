@@ -29,6 +29,22 @@ A second path with all the guards would have saved about 20 µs more, by our est
 | A step makes less garbage, and fewer lookups; for bookings in steps. | `6a6f851f` | −8.3% |
 | A new epoch is not looked for in the store's tables. | `38f2ddde` | −6.8%, −5.6% |
 
+### All four, on 32 cores
+
+`harborline` ran for 10 s with and without them, in turn, on a machine of 32 cores that ran nothing else. The hold was free, and it spent part of the saving on shorter batches.
+
+| | the host took | p50, ms | p99, ms | services' CPU, µs | their syncs a booking |
+| --- | --: | --: | --: | --: | --: |
+| without | 1.5% | 10.2 | 19.5 | 470 | 1.50 |
+| with | 0.4% | 8.6 | 14.7 | 448 | 1.63 |
+| without | 0.5% | 9.4 | 16.8 | 474 | 1.57 |
+| with | 1.3% | 9.1 | 18.0 | 447 | 1.59 |
+
+**So the CPU fell by 5%, and the p99 followed the host.** In a third pair the host took 18 and 19%, and both builds failed 14% of the bookings. A profiled run of 26 s with the changes had a p99 of 37 ms.
+In steps at 30,000 a second, with 12 and 14% taken, 43% failed with the changes and 56% without. That is far from the target of 0.1%: the machine spent about 1,400 µs for each booking that it served, and has 1,070 to give.
+
+Of the services' 443 µs in that profile, 191 were in the kernel, 46 in Go's scheduler, allocator and collector, and 26 in the lab. The link and the codec had 74, the store and its log 52, and the participant with its jobs 54.
+
 ### Back to back
 
 A batch took three turns: one to read it, one to ask for its sync, and one to vote. Now the sync is asked for with the prepares, and covers those that have returned when it begins.
@@ -37,6 +53,7 @@ The first turn sends nothing and sets no alarm. The turn is not held while a han
 A handler that waits on its context is relieved at once, as before. One that blocks in another way, or spins, is relieved by the watchdog after 4 ms. That was 2 ms for the first and 12 for the second.
 The watchdog cannot tell those from a thread that waits for a CPU, so on a machine that is short of CPU it waits for 12 ms. After any slow batch the next 16 go the old way.
 
+On PostgreSQL, at 200 bookings a second, three alternating runs had a p99 of 30 to 32 ms, against 34 to 37.
 In four alternating runs of a small `slow-participant`, the most transactions in doubt were 127, 128, 104 and 115, against 124, 111, 125 and 121.
 
 The watchdog still takes two system calls a batch, or about 10 µs a booking. We found no way to do without them:

@@ -282,8 +282,9 @@ func (p *Participant) step(now time.Duration) time.Duration {
 
 // handOver gives the pool this turn's jobs, and returns when it next needs a turn.
 //
-// A few jobs for a store that has been quick take the short path: the goroutine that the packet woke runs them and their
-// sync back to back, and one turn afterwards sends the votes. A larger batch may still be arriving, so its sync waits for a turn.
+// A few jobs for a store that has been quick take the short path: the goroutine that the packet woke runs them and
+// their sync back to back, and one turn afterwards sends the votes. A larger batch may still be arriving, so its sync
+// waits for a turn.
 func (p *Participant) handOver(now time.Duration) time.Duration {
 	short := len(p.jobs) > 0 && len(p.jobs) <= shortBatch && p.cfg.Async == nil && p.pool.IsQuick()
 	if short && slices.ContainsFunc(p.jobs, func(j *Job) bool { return j.kind == prepareJob }) {

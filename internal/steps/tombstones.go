@@ -32,7 +32,7 @@ func (ts *tombstones) has(key Key) bool {
 	return ts.newer.has(hash) || ts.older.has(hash)
 }
 
-// hashes is a set of hashes other than 0, with linear probing. A search reads one cache line, where Go's map reads four.
+// hashes is a set of hashes other than 0, with linear probing. A search reads one cache line, and not four.
 type hashes struct {
 	slots []uint64 // a power of two, of which at most half are used
 	count int

@@ -151,7 +151,7 @@ func (f *fence) drop(e keelwright.Epoch) {
 // evict drops the epochs that were used longest ago until the rest fit the budget. It keeps the one in use,
 // and any with changes that reads of the tables cannot see yet.
 func (f *fence) evict(inUse *epochFence, written uint64) {
-	if f.room -= inUse.size(); f.room >= 0 { // to count hundreds of epochs for each new one would cost more than its parts
+	if f.room -= inUse.size(); f.room >= 0 { // there may be hundreds of epochs, and counting them is slow
 		return
 	}
 	excess := -f.budget

@@ -6,7 +6,7 @@ import (
 
 // loadEpoch reads an epoch's fence from the tables, or waits for another call that is doing so. It
 // lets go of db.mu meanwhile, so the caller must look at everything again. A new epoch comes this
-// way too, but needs no search: a busy cluster begins fifteen a second, and all its services meet each at the same moment.
+// way too, but needs no search: a busy cluster begins fifteen a second, and all its services meet each together.
 func (db *DB) loadEpoch(e keelwright.Epoch) (err error) {
 	f := &db.fence
 	ef := f.epoch(e)

@@ -136,7 +136,7 @@ func TestEpochsComeAndGoUnderConcurrentCalls(t *testing.T) {
 	wg.Wait()
 }
 
-// A new epoch is not looked for in the tables. These end at different epochs, in series that are next to each other or the last.
+// A new epoch is not looked for in the tables. These series end at different epochs, and include the extremes.
 func TestNoEpochThatHasAPartIsTakenForNew(t *testing.T) {
 	ctx, fs := t.Context(), vfs.NewCrashableMem()
 	db := open(t, fs, scripted)

@@ -62,7 +62,7 @@ var basicBugs = []bug{
 	}},
 
 	// Participants.
-	{"sync-covers-later-prepare", "A sync that was asked for ahead counts for a prepare that returned after it began.", []edit{
+	{"sync-covers-later-prepare", "A sync counts for a prepare that returned after it began.", []edit{
 		{protocol, "p.Now, p.inSync = now, false", "p.SyncBegan()\np.Now, p.inSync = now, false"},
 	}},
 	{"vote-before-sync", "A participant votes before its prepare is on disk.", []edit{
@@ -112,7 +112,7 @@ var basicBugs = []bug{
 	{"lost-part-unreported", "The commit of a part that the store has lost succeeds.", []edit{
 		{store, "case state != keelwright.PartHeld:\n\t\t\treturn keelwright.ErrLost", "case state != keelwright.PartHeld:\nreturn nil"},
 	}},
-	{"stored-epoch-taken-for-new", "After a restart, the last epoch in the tables is taken to have no commits or vetoes.", []edit{
+	{"stored-epoch-taken-for-new", "After a restart, the last epoch in the tables is taken to be empty.", []edit{
 		{store, "f.highest[e.Series] = e.Number\n", "f.highest[e.Series] = max(e.Number, 1) - 1\n"},
 	}},
 	{"stored-fence-ignored", "An epoch that is not in memory is taken to have no commits or vetoes.", []edit{

@@ -32,7 +32,7 @@ const stories = "TestALeftOut.*|TestAServiceThatDiesWhileAMember.*|TestSilence.*
 
 var checks = []check{
 	{"transcripts", []string{protocol}, false, goTest(protocol, "TestTranscripts|TestSafeList|TestASeriesIsGivenUpOnly.*|TestAKeyGetsNoVote.*|TestAReplicaThatCannotShow.*|TestALostPartThatIsVetoed.*|TestAProcessFromBeforeAWord.*|TestOneNameHasOneStore|TestAMemberThatForgetsA.*|TestOnlyANameThatIsNew.*|TestACopyIsNotServedBesideItsOriginal|TestARevocationLetsIn.*|TestAMarkThat.*|TestALost(Commit|Vote)IsFound.*|TestNoKeyIsFree.*|TestNoWorkBegins.*|TestABackup(OfAService|IsRefused).*|TestAStoreAnswersOnly.*|TestAProcessThatRunsOutlasts.*|TestNoVoteRests.*|TestAVoteIsNotRepeated.*|TestAWordCovers.*|TestAServiceThatReachesOnly.*|TestACommitThatOnlyAClosing.*|TestACloserPassesOn.*|TestOlderCommitsThat.*|TestOneWordSuits.*|TestACopyThatStarts.*|TestARe(start|tirement)AfterAReplacement.*|TestTheVoteOfAProcess.*|TestNoFloorPasses.*|TestALateNeighbours.*|TestATagShows.*|TestAStoreBelongs.*|TestAProcessFindsThat.*|TestAConnectedStore.*|TestReplicasOfASlow.*|TestANewcomer(Reads|Has|Asks).*|TestOwnBallot.*|TestDirectVotes.*")},
-	{"syncs asked for ahead", []string{protocol}, false, goTest(protocol+"/participant", "TestASyncThatIsAskedForAhead.*")},
+	{"syncs asked for ahead", []string{protocol}, false, goTest(protocol+"/participant", "TestASyncThatIsAsked.*")},
 	{"listing", []string{protocol}, false, goTest(protocol, "TestAMemberListsAPart.*|TestAnUnlistedVote.*")},
 	{"shortcuts", []string{protocol}, false, goTest(protocol, "TestAShortcutPasses.*")},
 	{"simulator with outages and floods", []string{protocol}, false, goTest("verify/sim", "TestAFailingStore.*|TestOneClientsLookups.*")},

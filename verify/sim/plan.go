@@ -29,7 +29,7 @@ type plan struct {
 	secondServices                float64       // share of stores that have two services
 	moreServices                  int           // in every store
 	jobTime                       time.Duration // if not 0, a participant does one job at a time, and each takes so long
-	syncsAhead                    bool          // it asks for a sync as soon as it has begun a prepare, as on the short path
+	syncsAhead                    bool          // it asks for a sync as soon as it has begun a prepare
 	transactionGap                time.Duration // the mean
 	keys                          int           // locks in each service
 	sharedLocks                   float64       // share of parts that take the one shared lock instead
