@@ -149,7 +149,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [several-cores](several-cores.md): An acceptor uses several cores.
 - [swamped](swamped.md): Where a large fleet is short of CPU, its timers slow down, since they were most of the work.
 - [thousands-of-processes](thousands-of-processes.md): Dialers are told when to come back, and the work for each process is spread over its second.
-- [lanes](lanes.md): Where a booking waits at its coordinator, and what shortens that.
+- [lanes](lanes.md): A booking waits longest for the link's shards, so there are more of those, and votes are still collected on one thread.
 - [an-acceptors-cost](an-acceptors-cost.md): One thread polls and syncs at a light load, and the state machine touches less memory.
 - [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.
 - [splitting-the-coordinator](splitting-the-coordinator.md): The coordinator is seven parts, each with one job.
