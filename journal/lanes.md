@@ -90,12 +90,12 @@ gain less. It would need all of this:
 - **Presence.** A lookup, a probe, a pause and a part that is being listed all look for the transaction in the state
   machine, and would not find it.
 
-That is a second coordinator to keep right, for a wait of 1 ms. It would pay only above 150,000 a second.
+That is a second coordinator to keep right, for a wait of 1 ms. It would probably pay only above 150,000 a second.
 
 ## Wrong guesses
 
 - We took the longest waits to be for the state machine, as [an earlier trace](the-slowest-bookings.md) had. That trace
-  counted a message's wait for the sending shard as part of a pass.
+  probably counted a message's wait for the sending shard as part of a pass.
 - We expected a follower that polls and syncs on one thread to save 0.6 ms and a third of its CPU. We did not check
   that its shards were sharing a thread in those runs, without which it does not poll.
 

@@ -8,8 +8,8 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// Every transaction waits while its coordinator chooses an epoch's list, which a busy one does many times a second. With
-// Go's map and sort that took over a millisecond. journal/lanes.md has the figures.
+// Every transaction waits while its coordinator chooses an epoch's list, which a busy one does many times a second.
+// With Go's map and sort that took over a millisecond. journal/lanes.md has the figures.
 
 // A table is a map from digests.
 type table[V any] struct {
@@ -52,8 +52,8 @@ func (t *table[V]) all(yield func(protocol.Digest, V) bool) {
 	}
 }
 
-// sorted deals digests into buckets by their first bits, and sorts each of those. Since they are hashes, that leaves about
-// one in each. Clients that search for ones that begin alike only make it an ordinary sort.
+// sorted deals digests into buckets by their first bits, and sorts each of those. Since they are hashes, that leaves
+// about one in each. Clients that search for ones that begin alike only make it an ordinary sort.
 func sorted(digests []protocol.Digest) []protocol.Digest {
 	if len(digests) < 2 {
 		return digests
