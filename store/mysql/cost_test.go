@@ -76,9 +76,9 @@ func runs(work func(context.Context, *sql.DB, keelwright.Request) error) func(*t
 func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 	t.Parallel()
 	for name, limit := range map[string]sqltest.Cost{
-		"a handler": {Statements: either(6, 21), RoundTrips: 6, Flushes: 2, MeanFlushes: 2},
-		"a step":    {Statements: either(7, 34), RoundTrips: 7, Flushes: 3},
-		"joined":    {Statements: either(7, 34), RoundTrips: 7, Flushes: 3},
+		"a handler": {Statements: either(6, 19), RoundTrips: 6, Flushes: 2, MeanFlushes: 2},
+		"a step":    {Statements: either(7, 25), RoundTrips: 7, Flushes: 3},
+		"joined":    {Statements: either(7, 25), RoundTrips: 7, Flushes: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			db := dialect.Apart(t, "log_bin=binlog", "sync_binlog=1").Database(t)

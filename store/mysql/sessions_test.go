@@ -34,6 +34,7 @@ func TestASessionsStateDoesNotReachTheNextTransaction(t *testing.T) {
 		`INSERT INTO noted VALUES ()`:      `@noted IS NOT NULL`,
 		`SELECT go_east()`:                 `@@time_zone = '+07:00'`,
 		`SELECT @keelwright_session := 1`:  `@keelwright_session IS NOT NULL`,
+		`SELECT 1 /*! , @hidden := 1 */`:   `@hidden IS NOT NULL`,
 		`SELECT 'acme' INTO @tenant`:       `@tenant IS NOT NULL`,
 		`CREATE TEMPORARY TABLE counts (k VARCHAR(200) PRIMARY KEY, n INT) SELECT 'stale' AS k, 1 AS n`: either(`(SELECT COUNT(*) FROM information_schema.session_status
 			WHERE variable_name = 'Com_create_temporary_table' AND variable_value > 0)`, `(SELECT COUNT(*) FROM counts)`),
