@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Each turn of a service puts its ping off. At the lowest rate, the ping's timer is cancelled by a turn that follows soon.
+// Each turn of a service puts its ping off. At the lowest rate, a turn that follows soon cancels that timer.
 func TestTheAlarmIsNeverLateAndIsSeldomMovedOrRungInVain(t *testing.T) {
 	const turns, ping = 10_000, 40 * time.Millisecond
 	for rate, mostMoves := range map[float64]int{2: turns, 100: turns, 300: turns / 5} {
@@ -33,7 +33,7 @@ func TestTheAlarmIsNeverLateAndIsSeldomMovedOrRungInVain(t *testing.T) {
 			now += gap
 		}
 		if moves > mostMoves || early > turns/100 {
-			t.Errorf("at %v turns a second, %d turns moved the alarm %d times, and it rang early %d times", rate, turns, moves, early)
+			t.Errorf("at %v turns a second the alarm was moved %d times, and rang early %d times", rate, moves, early)
 		}
 	}
 }
