@@ -139,6 +139,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
 - [resting-hold](resting-hold.md): The hold rests at 3 ms while there is any queue, so that CPU which is saved stays spare.
+- [a-short-link](a-short-link.md): Sealing once, segmented sends and fewer timers, and which of the link's mechanisms still gain.
 - [volleys](volleys.md): Where losses come in runs, a probe is up to eight packets.
 - [crowded-zones](crowded-zones.md): Coalescing across zones, and what a failure costs at peak.
 - [own-machines](own-machines.md): What limits the main job when services have machines and disks of their own.

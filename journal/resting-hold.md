@@ -30,6 +30,39 @@ The hold tends to 25 times the queue until it reaches 3 ms, rests there, and fol
 - Above 3 ms the queue must show in two windows in a row. A collection is over before a longer hold could help, and that hold would last for a second.
 - Acceptors no longer poll half as often while they hold. That saved 4 µs a booking, and cost 0.7 ms at the median and 1.3 at the p99.
 
+## What it gains
+
+These are of the product, with the switches at `5b305df6`. The hosts took 2 to 5% of the CPU, so the p99s are noisy.
+
+| load | rule | hold, ms | p50, ms | p99, ms | CPU, µs |
+| --- | --- | --: | --: | --: | --: |
+| 12,000 a second | old | 1.4 | 6.0 | 13.0 | 1,529 |
+| | new | 2.2 | 6.3 | 9.8 | 1,425 |
+| 30,000 a second | old | 2.9, 3.0 | 10.0, 10.4 | 17, 25 | 810, 802 |
+| | new | 3.4, 3.5, 3.6 | 10.4, 10.1, 11.8 | 21, 19, 21 | 801, 794, 785 |
+
+**At the peak it gains nothing yet that we can see.** The product still fills three quarters of the machine, so the old line already reaches 3 ms. Fixed holds of 2, 3, 4 and 5 ms gave p99s of 18.9, 16.9, 17.7 and 17.3 ms there,
+at 839, 815, 799 and 775 µs. No hold reaches the targets of 10 ms and 550 µs. Services take 459 of the 815.
+
+With 16 busy loops beside the peak for ten seconds, the hold rose to 17 to 21 ms and the p99 to 113 to 259. No booking failed, and no promise broke. Four seconds after they ended, the hold was 3.6 ms and the p99 was 16.
+
+The coordinator's collections were near 1% of the slowest bookings, and closings near 5% or fewer. Some service's collection was near 62% of them, against 43% of all bookings, which may be cause or effect.
+
+## What lost
+
+The controls of the first four had a p99 of 16.9 ms.
+
+| option | result |
+| --- | --- |
+| Acceptors wait for a sync on their thread. | 19.3 ms. In the prototype it had seemed to gain. |
+| Acceptors have 12 threads. | 16.8 ms |
+| They send at most eight packets in a call, so that a collection need not wait for one. | 18.6 ms |
+| They run at `nice -10`, which takes a privilege. | 15.3 ms, for 20 µs |
+| A long queue brings the resting hold at once, for a dead coordinator's successor. | The second of each of three deaths had a p99 of 69, 140 and 52 ms, against 75, 70 and 50. |
+| Three, four, six or eight shards for services, in the prototype. | 17.4, 11.5, **10.1** and 12.0 ms, at 676, 763, 790 and 819 µs |
+
+In those runs the dead acceptor's return, two seconds later, was worse than its death: the worst second had 123 to 366 ms. We did not trace that.
+
 ## What we did not build
 
 | option | why not |

@@ -28,9 +28,11 @@ One link in virtual time, with 100 exchanges a second for 500 s. A booking's p99
 In `harborline` with runs of four, on a machine of 32 cores that ran nothing else, a fixed volley of eight took turns with the old probes for 0.8 s at a time. The old probes' four p99s were 46, 44, 43 and 74 ms,
 and the volleys' were 16, 40, 15 and 17. Probes fell from 0.26 to 0.10 a booking, and the CPU from 812 to 771 µs.
 
+The finished rule, in the product, had p99s of 13.7 to 15.2 ms in four such turns, and 14.3 over all of them. Without it they were 29 to 37. The host took 1.8% of the CPU.
+
 ## What lost, and wrong guesses
 
-- **Copies that never stop,** in place of volleys: 39 to 78 ms. Beside volleys they changed nothing that we could see.
+- **Copies that never stop,** in place of volleys: 39 to 78 ms. Beside volleys they gave 18.3 ms against 14.3.
 - **The first version trusted the first run that it saw, and answered up to eight probes on any link.** So it also sent more under independent loss, to peers that were only short of CPU.
   One seed in 24 of the simulator's test of starved acceptors then refused work. The mean now starts from single losses, and the answers follow the same estimate as the probes.
 - **Volleys for all ten quick probes** were not tried. They would help with runs of eight, but hundreds of sessions would each send 80 packets to a dead peer.
