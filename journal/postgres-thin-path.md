@@ -41,11 +41,12 @@ Only new code that changes the role or the search path makes a conflict. The arg
 - The driver has a new statement parsed before the opening is sent. The store counts its writes to the socket to see that.
 - A renamed table did not change the catalog's version. To add `pg_class` to it made work of several transactions read that at each vote, which the agent's cost test caught. It is now a second version, which is read only for a session that waits.
 
-**A lent session** also runs the application's SQL between two loans. Each loan leaves its counts in a setting of the session's, and the next compares them. They are cleared once a second, so a busy session does without the thin path for about a twentieth of the time, and one that is lent less than once a second always does.
-A plain loan no longer notices an advisory lock that the application had left on the connection before. It neither uses nor releases that.
+**The agent does without it.** A lent session also runs the application's SQL between two loans. We had each loan leave its counts in a setting for the next to compare (`107aef0f`), and that gained nothing: see `node-joined` below.
+We had guessed that a session would miss the thin path for a twentieth of the time. But the server clears its counts once a second, and a lent session has only a few loans in that time.
+In a profile with it, at 42 bookings a second, the table of locks still took 3% of all the CPU, the list of sessions 3%, and planning 3%. The agents and the services took 59%. It is removed.
 
 **What is left open.** The server shows a migration's commit a moment before it tells other sessions to drop their entries. A whole reading and the start of a part would have to fit in that moment, and the migration must be one that removes such code.
-A shard's vote reads the catalog for its guards, so it never takes the thin path.
+A shard's vote reads the catalog for its guards, so its work does not take the thin path.
 
 ## What was kept
 
@@ -65,3 +66,26 @@ These are for a part of two statements, from `TestAPartOfTwoStatementsCostsNoMor
 | a handler, or steps | 12 | 9 |
 | joined, in one database transaction | 16 | 12 |
 | joined, as separate statements | 21 | 17 |
+
+These are bookings a second from `verify/versus -rate x32 -warmup 1500ms -log-size 256`, on a machine of 32 cores that ran nothing else. Four copies ran side by side on eight cores each, with one disk.
+The builds ran in turn, three times each: `6ad06e90`, and `ecb9b950`, which has this and [the tickets](postgres-tickets.md). A share is the median of the three runs' ratios to the floor.
+
+| system | before | after | share before | share after | target |
+| --- | --- | --- | --: | --: | --: |
+| `floor-prepared` | 1,688, 1,794, 1,894 | 1,578, 1,974, 2,066 | | | |
+| `commit` | 781, 774, 856 | 750, 836, 823 | 0.45 | 0.42 | 0.54 |
+| `floor-http` | 1,302, 1,367, 1,396 | 1,183, 1,428, 1,544 | | | |
+| `steps` | 487, 522, 502 | 506, 538, 604 | 0.37 | 0.39 | 0.45 |
+| `joined` | 262, 262, 285 | 347, 366, 370 | 0.20 | 0.26 | 0.38 |
+| `reserve-joined` | 399, 390, 426 | 439, 469, 487 | 0.31 | 0.33 | 0.45 |
+| `floor-http`, with `-delay 500us` | 708, 699, 731 | 592, 757, 814 | | | |
+| `joined`, with that | 186, 208, 198 | 242, 268, 252 | 0.27 | 0.35 | 0.42 |
+| `node-joined` | 108, 130, 116 | 126, 120, 116 | | | |
+
+**Joined calls gained a third, and every target is still missed.** A joined booking's CPU fell from 26.3 to 19.3 ms, and the server's share of it from 13.4 to 8.6.
+`commit` gained nothing that shows, though it lost three statements of twelve: they were cheap ones. Steps gained 7%, which is within the noise.
+
+The thin path alone was timed only once, with 16 callers on four cores of a busy machine. A joined booking's CPU fell from 25.7 to 22.5 ms, and the server's from 11.9 to 9.5. The tickets' gain in `reserve-joined` is theirs alone.
+
+**What is left.** A profile of `joined` with the thin path, before the tickets moved, was flat. The server had 43% of the CPU, of which running statements was 10 points, flushes 5 and starting statements 4. In the services, Go's scheduler and its monitor took 10 points, and the ticket's check 2.
+Each round trip wakes two processes, and a joined part has five, an HTTP call and a signature, where its floor has no vote and no outcome.

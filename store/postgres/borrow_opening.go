@@ -26,7 +26,7 @@ var beginLoan = `; COMMIT; ` + beginPart + `; SET LOCAL ` + stage + ` = handler;
 
 // open begins the work on a borrowed connection. If it fails, it has returned that.
 func (w *work) open(ctx context.Context, b *borrowed) error {
-	opening := append(scriptOf(w.store.workSQL.readNote), w.opening()...)
+	opening := w.opening()
 	badge := badgeOf(opening)
 	var row []string
 	var err error
@@ -56,12 +56,9 @@ func (w *work) open(ctx context.Context, b *borrowed) error {
 // accept takes the results of either opening.
 func (w *work) accept(ctx context.Context, b *borrowed, row []string) error {
 	wasReadOnly, advisoryLocks, plans, sign := row[0], row[3], row[4], row[5]
-	b.restore = `SELECT set_config('` + readOnlyDefault + `', ` + quote(wasReadOnly) + `, false), ` +
-		w.store.workSQL.writeNote
-	b.caches = cachesFrom(row[6], row[7])
-	w.caches = b.caches
+	b.restore = `SELECT set_config('` + readOnlyDefault + `', ` + quote(wasReadOnly) + `, false)`
 	b.plans, b.knowsAllPlans = strings.Fields(plans), !b.isQuick
-	err := w.opened(row[8:])
+	err := w.opened(row[6:])
 	switch {
 	case !b.isQuick && advisoryLocks != "0": // which are left as they are
 		return errInUse
