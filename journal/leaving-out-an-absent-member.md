@@ -45,7 +45,9 @@ That takes two bad disks of three, but it is guarded against today, and a wait i
 The prototype's two runs had frozen 21 and 58 without it, and with it no lock lasted over 320 ms.
 
 The model finds the rule safe and live with three members and with five, of which one or two are left out, and finds a wrong answer without either half.
-The simulator no longer excuses a lock that waits for another service in such a series. It ran 2,000 fresh seeds of odd groups, with 6,632 of those series, and none failed.
+The simulator no longer excuses a lock that waits for another service in such a series. It ran 4,000 fresh seeds of odd groups, with 13,262 of those series, and none failed.
+
+The rule hid three older planted bugs from the tests that had caught them, since it opens a series or frees a lock that they had counted on. Two stories gained a case, and the third bug is caught by another test.
 
 ## What stays
 

@@ -7,8 +7,8 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// C is away, and the vessel's database goes down. Its first transaction is lost to that, and port keeps its locks.
-// The second must not be.
+// C is away, and the vessel's database goes down. Its first transaction is lost to that, and port takes locks for it.
+// It must take none for the second.
 func TestNobodyLocksBesideAStoreThatCouldNotVeto(t *testing.T) {
 	withControl(t, "the database is back for the second", func(t *testing.T, isControl bool) {
 		r := startRig(t, rigSetup{})
