@@ -17,6 +17,6 @@ These were only argued. The session keeps the work's lock between the two transa
 - *`LOCK` as a first statement* is the usual way to get a snapshot after a lock. Here the opening has taken it already, so that is refused.
 - *A shard* must see each slot's latest owner, and refuses both levels.
 
-**A wrong guess.** We first allowed it only if nothing at all had come before. But an idempotency key is claimed first, which would have shut out the service that keeps the key. The work now makes its claims again as it reopens, and fails with a conflict if another try has come between.
+**A wrong guess.** We took an idempotency key to be claimed first, and so had work make its claims again as it reopens. But `Run` claims the key after its function. So that step serves only a caller of `Work.Claim` that comes earlier, and what matters is the claim that comes later, under the snapshot.
 
 **Not built.** The agent still refuses both levels. Its opening on a lent session has more state to carry over.
