@@ -29,7 +29,7 @@ shard wakes take its core, but did not trace that. The state machine took 18 µs
 | change | its own effect |
 | --- | --- |
 | Six such shards, on 24 threads or more. | In a prototype with lanes, the p99 was 17.4 ms with three, 11.5 with four, 10.1 with six and 12.0 with eight. Six took 27 µs more than four. At 1,200 bookings a second, on four shared cores, acceptors took about 5% more CPU, and so did the services beside them. |
-| Coordinations are reused, and votes and prepares are passed by value. | `BenchmarkTopRate` allocates 36 times and 10.2 KB a booking, where it had 49 and 13.6. That counts three acceptors, the clients and the services. The waits for the state machine fell by a tenth, below. |
+| Coordinations are reused, and votes and prepares are passed by value. | `BenchmarkTopRate` allocates 36 times and 10.2 KB a booking, where it had 49 and 13.6. That counts three acceptors, the clients and the services. The median wait fell by 0.6 ms, below. |
 | A closing chooses its list without Go's map and sort. | `BenchmarkSafeList` takes 0.35 ms for an epoch of 2,048, where it took 1.0. Its effect on the p99 was not measured. |
 
 A sole coordinator closes fifteen epochs a second, and by a profile each choice had stopped its state machine for 1.6 ms.
@@ -39,37 +39,39 @@ After each of the last two changes, the simulator gave the same counters as befo
 
 ## What was not
 
-These took turns within one run of `harborline`, for 0.6 s at a time, on top of the first two changes. They are at
-`a7f484c5`. **The host took 9% of the CPU,** the hold rose to over 7 ms, and the p99s say nothing. So these are the waits of
-median bookings, and their noise is about as large as their differences. The first column leaves out the hold.
+These took turns within one run of `harborline` of 28 s, for 0.6 s at a time, on top of the three changes and a hold that
+rests at 3 ms. They are at `9df4525f`, and the host took 1.4% of the CPU. The waits are those of median bookings, and leave
+out the hold. The p50 and p99 are from the link of the client and back. Each p99 rests on about 60 bookings, and is noise.
 
-| | shards, ms | state machine, ms | another acceptor, ms | coordinator's CPU, µs | two followers', µs |
-| --- | --: | --: | --: | --: | --: |
-| no switch | 2.3 | 1.4 | 1.9 | 137 | 59 |
-| without the reuse and the passing by value | 2.5 | 1.6 | 2.0 | 136 | 58 |
-| **lanes** | 3.4 | 0.8 | 2.3 | 122 | 62 |
-| The state machine spins between rounds. | 2.9 | 1.0 | 2.2 | 142 | 58 |
-| Each shard sends to services on a second thread. | 3.1 | 2.6 | 2.6 | 139 | 62 |
-| A follower's log thread polls the link between syncs. | 2.4 | 1.5 | 1.9 | 135 | 62 |
-| It also waits for each sync on its thread. | 2.4 | 1.5 | 2.1 | 146 | 55 |
+| | p50, ms | p99, ms | shards, ms | state machine, ms | another acceptor, ms | coordinator, µs | two followers, µs |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| no switch | 9.1 | 20 | 1.6 | 0.9 | 1.5 | 163 | 52 |
+| without the reuse and the passing by value | 9.7 | 44 | 1.8 | 1.0 | 1.6 | 161 | 53 |
+| **lanes** | 8.9 | 22 | 1.7 | 0.4 | 1.5 | 160 | 50 |
+| The state machine spins between rounds. | 8.9 | 32 | 1.6 | 0.4 | 1.6 | 170 | 54 |
+| Each shard sends to services on a second thread. | 9.6 | 26 | 1.4 | 1.0 | 1.6 | 182 | 50 |
+| A follower's log thread polls the link between its syncs. | 9.3 | 17 | 1.6 | 0.9 | 1.6 | 162 | 46 |
 
-In a second run, with four shards and a host that took 22%, lanes cut the wait for the state machine from 4.0 ms to 1.7, and
-the median from 34 ms to 33. The second threads cut the wait for shards from 8.1 ms to 4.9, and the median did not move.
-They deserve another trial on a quiet host.
+**The coordinator now takes more CPU than before,** 163 µs against 130. Six shards, polls that come twice as often and a
+shorter hold all add to that. The whole run had a p99 of 27 ms, and one of 6 s with six acceptors had 30.
+Two earlier runs at `a7f484c5`, from which the host took 9 and 22%, showed no gain in the median from any switch.
 
-`BenchmarkTopRate` then ran twice for each build on that machine, with 2,400 in flight and for too short a time to close
-epochs. The host was as busy.
+`BenchmarkTopRate` ran with 2,400 in flight. Only the last row lasted long enough to close epochs. In each run without lanes,
+up to 0.2% did not commit.
 
-| | thousands a second | state machine busy, % |
-| --- | --- | --: |
-| before these changes | 139, 110 | 95 |
-| with the reuse and the passing by value | 144, 134 | 95 |
-| and six shards | 137, 134 | 95 |
-| and lanes | 132, 134 | 81 |
+| | thousands a second | on a busy host | state machine busy, % |
+| --- | --: | --- | --: |
+| before these changes | 137 | 139, 110 | 97 |
+| with them | 137 | 137, 134 | 96 |
+| and with lanes | 175 | 132, 134 | 92 |
+| with them, for 36 s | 138 | | 98 |
 
-`peak` failed 42% of its bookings at 100,000 a second, and 45% with lanes, while the host took 17 to 20%.
-On a quiet machine the first prototype of lanes had carried 194,000 to 203,000 a second, against 153,000. In `harborline` it had
-taken the state machine from 20 µs to 13, saved no CPU in all, and had one p99 of 22 ms against 27 to 31.
+So **the changes that were kept do not raise the top rate, and lanes do, by about a quarter.** Their first prototype had carried
+194,000 to 203,000 a second against 153,000, on another machine. In `harborline` it had taken the state machine from 20 µs to 13,
+and saved no CPU in all.
+
+`peak` failed 26% of its bookings at 100,000 a second, and 55% at 150,000. Its first acceptor waited for a core for longer than it ran.
+On the busy host it failed 42% at 100,000, and 45% with lanes.
 
 | other trials | result |
 | --- | --- |
@@ -90,14 +92,15 @@ gain less. It would need all of this:
 - **Presence.** A lookup, a probe, a pause and a part that is being listed all look for the transaction in the state
   machine, and would not find it.
 
-That is a second coordinator to keep right, for a wait of 1 ms. It would probably pay only above 150,000 a second.
+That is a second coordinator to keep right, for half a millisecond of the main job. It is worth building once one group
+must carry more than about 130,000 a second.
 
 ## Wrong guesses
 
 - We took the longest waits to be for the state machine, as [an earlier trace](the-slowest-bookings.md) had. That trace
   probably counted a message's wait for the sending shard as part of a pass.
-- We expected a follower that polls and syncs on one thread to save 0.6 ms and a third of its CPU. We did not check
-  that its shards were sharing a thread in those runs, without which it does not poll.
+- We expected a follower that polls and syncs on one thread to save 0.6 ms and a third of its CPU. It saved no time, and a
+  tenth of the CPU. That is too little to bring back a design that [once hurt the tail](an-acceptors-cost.md).
 
 ## What stands in the way
 
