@@ -50,7 +50,8 @@ At `832a2110`, CI's own machine took 39 minutes and 52,000 s of CPU, twice ours,
 | Joined reservations through faults | It failed 48 times in 75. The restart outlasted the call's lease, so `Run` rightly tried again, and the books were whole. It is now a quiet job. |
 | Three failovers of MySQL | They passed. Two took 37 to 47 s of a minute that includes installing their servers. We suspect the same for all three. |
 | The audit's `sql-failover` | Its own message says that a service queued for a processor 1.15 s a second. |
-| The archive's disk, Python and the reference library | They passed, so their causes are **not traced.** |
+| The reference library, and Python | They passed. On a quarter of a core the first failed one case, which both run: it averages a part's flushes, and periodic ones raised that to 3.75, where 3.5 are allowed. That may be the cause. |
+| The archive's disk | It passed eight times, so its cause is **not traced.** It gives compactions ten seconds. |
 | Java's `LoadTest` | Too few of its bookings committed. Its books were whole. |
 
 Jobs without deadlines now go first. The others get at least two cores each, and beyond half of the machine one starts only while it is measured to be under 55% busy. That gives up the quarter of an hour for a run that passes. The last lines of a run now have each failed job's last complaint.
