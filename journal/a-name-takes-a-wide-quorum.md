@@ -56,3 +56,5 @@ In seed 3082000286 a newcomer's mark was superseded before it had served, and th
   The model assumes that a dead session has ended by the time that its member has caught up, and that catching up has all members in touch at once, as the guarantees say. Without either, it finds a second store, after three or more losses of disks.
 - **In an even group a second store may still be let in to finish and veto,** beside one old disk and a new one, while those who know the name are away. It begins nothing, and no outcome rests on a veto there. Both stores stop when those members return.
 - **A store from `3970b333` keeps that release's exposure** until the absent member has met any other, which tells it the name.
+- **The simulator's check is narrower than the rule, so seed 3000002191 fails at `b06517f2`.** A stolen credential had one member offer the name to the same store in a later generation, so that member never saved the earlier, confirmed binding. The store counted it, and the check does not.
+  That offer turns every other store of the earlier generation away, as the binding would, so no second store can follow. The check is unchanged.
