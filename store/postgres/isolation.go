@@ -47,7 +47,7 @@ func (w *work) isolate(ctx context.Context, asked sql.IsolationLevel, isFirst bo
 		level, keepsSnapshot = w.isolation, sqlwork.CheckIsolation(w.isolation) != nil
 	}
 	switch {
-	case w.hasSnapshot:
+	case w.hasSnapshot.Load():
 		return errNotOnlyTransaction
 	case !keepsSnapshot || w.isBorrowed() || w.store.isShard.Load():
 		return sqlwork.CheckLevel(asked) // and admit refuses a default that is higher
@@ -57,7 +57,7 @@ func (w *work) isolate(ctx context.Context, asked sql.IsolationLevel, isFirst bo
 	return w.reopen(ctx, level)
 }
 
-// A claim may come before the application's first transaction, as an idempotency key's does. Its try has not been
+// A claim may come before the application's first transaction, though Run makes its own last. Its try has not been
 // submitted yet, so it may be given up and made again, provided that the try fails if another has come between.
 type claim struct {
 	key   keelwright.ClaimKey
@@ -74,7 +74,7 @@ var errClaimLost = &pgconn.PgError{Severity: "ERROR", Code: serializationFailure
 func (w *work) reopen(ctx context.Context, level string) error {
 	ctx, cancel := sqlstore.Bound(context.WithoutCancel(ctx))
 	defer cancel()
-	w.hasSnapshot = true
+	w.hasSnapshot.Store(true)
 	first := script{}.do(`SELECT `+takeWorkLock(`$1`), w.lockName).do(`ROLLBACK`).
 		do(`BEGIN ISOLATION LEVEL ` + strings.ToUpper(level) + ` READ WRITE`)
 	all := append(first, w.opening()...)
@@ -107,7 +107,7 @@ func (w *work) reopen(ctx context.Context, level string) error {
 func (w *work) checkIsolation(query string) error {
 	isLock := func(t sqlwork.Tokens) bool { return t.At(0) == "lock" }
 	switch {
-	case !w.hasSnapshot:
+	case !w.hasSnapshot.Load():
 		return sqlwork.CheckIsolation(w.isolation)
 	case slices.ContainsFunc(sqlwork.Postgres.Beginnings(query), isLock):
 		return errLockAfterSnapshot

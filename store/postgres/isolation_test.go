@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -151,6 +152,35 @@ func TestWorkWithAnOldSnapshotSeesTheFloor(t *testing.T) {
 		t.Errorf("the repeat's vote was %v", err)
 	}
 	outside.WantTotal(2)
+}
+
+// Run claims its key after its function, and so in that one's snapshot.
+func TestSerializableWorkIsNotFailedByAnotherKeysClaim(t *testing.T) {
+	t.Parallel()
+	outside, ctx := dialect.Private(t), t.Context()
+	store := open(t, outside.DSN+"&default_transaction_isolation=serializable", count)
+	sqltest.Check(t, store.DB(nil).Close())
+	var works []joiner
+	for n := range uint32(3) {
+		work := newJoiner(t, store, n)
+		sqltest.Check(t, work.exec(fmt.Sprintf(`INSERT INTO counts VALUES ('%d', 1)`, n)))
+		_, _, err := work.Claim(ctx, keelwright.ClaimKey{byte(n)}, []byte("first"))
+		sqltest.Check(t, err)
+		works = append(works, work)
+	}
+	early := newJoiner(t, store, 3)
+	sqltest.Check(t, early.exec(`SELECT`))
+	for _, work := range slices.Backward(works) {
+		sqltest.Check(t, work.commit(store))
+	}
+	if _, _, err := early.Claim(ctx, keelwright.ClaimKey{1}, nil); !errors.Is(err, keelwright.ErrConflict) {
+		t.Errorf("with a snapshot from before the commit, Claim = %v", err)
+	}
+	late := newJoiner(t, store, 4)
+	sqltest.Check(t, late.exec(`SELECT`))
+	if value, _, err := late.Claim(ctx, keelwright.ClaimKey{1}, nil); string(value) != "first" {
+		t.Errorf("with a later one, Claim = %q, %v", value, err)
+	}
 }
 
 func TestAClaimIsKeptWhenItsWorkOpensAgainAtAHigherLevel(t *testing.T) {
