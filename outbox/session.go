@@ -21,8 +21,9 @@ func (o *Outbox) borrow(ctx context.Context, use func(session) error) (err error
 	if err != nil {
 		return err
 	}
+	setLocal(conn, true)
 	defer func() {
-		if err != nil {
+		if setLocal(conn, false); err != nil {
 			_ = conn.Raw(func(any) error { return driver.ErrBadConn })
 		}
 		_ = conn.Close() // fails only if that has closed it
@@ -44,6 +45,16 @@ func (o *Outbox) borrow(ctx context.Context, use func(session) error) (err error
 		return err
 	}
 	return s.execAll(ctx, theirs)
+}
+
+// setLocal keeps a table that a shard cannot guard from stopping its events. Only a store's pool would check.
+func setLocal(conn *sql.Conn, is bool) {
+	_ = conn.Raw(func(raw any) error { // fails only if the connection is closed
+		if ours, ok := raw.(interface{ SetLocal(bool) }); ok {
+			ours.SetLocal(is)
+		}
+		return nil
+	})
 }
 
 func (s session) exec(ctx context.Context, statement string, args ...any) (affected int64, err error) {

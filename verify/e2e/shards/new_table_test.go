@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/keelwright/keelwright"
@@ -109,6 +110,36 @@ func TestWorkThatWritesNoUnguardedTableGoesOn(t *testing.T) {
 	must(b.branches[1].(sqlBranch).db.Exec(`CREATE TABLE fees AS SELECT 1 AS slot;
 		CREATE FUNCTION keelwright_slot(fees) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.slot'`))
 	check(b.writers()["a payload"](customerAt(shard.Slots) + "/own"))
+}
+
+// Work goes on adding events meanwhile, and a service that restarts opens its outbox again.
+func TestEventsAreRelayedBesideATableThatCannotBeGuarded(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		b.moveOnce()
+		second, stray := b.branches[1].(sqlBranch), customerIn(false)+"/stray"
+		pool := b.stores[1].(interface {
+			DB(*keelwright.Service) *sql.DB
+		}).DB(b.served[1])
+		defer pool.Close()
+		pool.SetMaxOpenConns(1)
+		ctx, stop := context.WithCancel(b.ctx())
+		defer stop()
+		check(must(outbox.Open(ctx, pool)).Add(ctx, second.db, outbox.Event{Topic: "deposits"}))
+		second.remake(stray)
+
+		events, err := outbox.Open(ctx, pool)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var published atomic.Bool
+		events.Relay(ctx, func(context.Context, outbox.Event) error { published.Store(true); stop(); return nil })
+		if !published.Load() {
+			t.Error("the event was not published")
+		}
+		_, err = pool.ExecContext(keelwright.Outside(b.ctx()), second.insert(customerAt(shard.Slots)+"/own"))
+		b.wantError(err, stray) // on the connection that the relay has given back
+	})
 }
 
 func TestAUserWhoSeesNoTriggersIsGivenNoUnguardedOutbox(t *testing.T) {
