@@ -125,6 +125,7 @@ func (w *work) Slots() shard.Tx {
 	w.isFresh.Store(false) // or a rollback to the first savepoint could give up the slot's lock
 	t := &slotTx{sqlwork.SlotTx{SlotStatements: slotStatements, Session: w.Session}, w}
 	t.SlotStatements.Share = w.store.own + slotStatements.Share
+	t.Repeats = w.repeats.Load
 	t.Copier, t.Outside = t, func(f func(sqlwork.Querier) error) error { return f(w.store.outcomes) }
 	return t
 }

@@ -107,6 +107,7 @@ func (t *transaction) send(query string, found traits, mayRepeat bool, send func
 		!slices.Contains(singleVerbs, verbOf(query)) || !isSingle(query) {
 		return err
 	}
+	t.repeats.Add(1)
 	began := time.Now()
 	again := send(briefly(wait) + query)
 	if number(again) == statementTimeout {

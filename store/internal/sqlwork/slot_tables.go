@@ -196,8 +196,12 @@ func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64,
 			return nil, keelwright.Decline(shard.Uncopied, fmt.Sprint("some are in slot ", int(slots.First)+i))
 		}
 	}
+	repeats := t.repeats()
 	if deleted, err := t.delete(ctx, slots); err != nil {
 		return nil, err
+	} else if deleted > rows && t.repeats() != repeats {
+		return nil, fmt.Errorf("%w: the deletion of %v met a lock, so its rows could not be counted",
+			keelwright.ErrConflict, slots)
 	} else if deleted > rows {
 		return nil, keelwright.Decline("the function that deletes %v would remove %d rows, and the sharded tables have %d there. "+
 			"Nothing was deleted: correct it, or declare every table that it deletes from", slots, deleted, rows)
@@ -229,4 +233,11 @@ func (t SlotTx) delete(ctx context.Context, slots shard.Range) (int64, error) {
 	}
 	after, err := t.Copier.Deleted(ctx)
 	return after - before, err
+}
+
+func (t SlotTx) repeats() int64 {
+	if t.Repeats == nil {
+		return 0
+	}
+	return t.Repeats()
 }

@@ -197,6 +197,8 @@ type SlotTx struct {
 
 	// ReadWide, if there is one, is [Copier.Read] at a cost that follows the rows which it returns, and not all the rest.
 	ReadWide func(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error)
+	// Repeats, if there is one, counts the statements that were undone and sent again. [Copier.Deleted] has both attempts.
+	Repeats func() int64
 }
 
 // Query runs a statement of the store's own within the work.
