@@ -943,3 +943,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [case-7004](case-7004-a-handler-made-a-kept-context-new.md) | A server's handler made a kept context new | fixed |
 | [case-7005](case-7005-tickets-stayed-on-the-old-primary.md) | After a MariaDB or MySQL switchover, joined calls failed until a restart | fixed |
 | [case-7006](case-7006-outside-missed-a-lazy-query.md) | In TypeScript, `outside` did not cover a query builder's query | fixed |
+| [mix-1](mix-1-an-unguarded-table-stopped-the-relay.md) | A table that a shard could not guard stopped its outbox | fixed |
+| [mix-2](mix-2-keys-failed-serializable-work.md) | SERIALIZABLE work with unrelated keys failed through the table of claims | fixed |
+| [mix-3](mix-3-a-repeated-deletion-stopped-a-move.md) | In MariaDB, a move stopped and blamed the function that deletes | fixed |
+| [mix-4](mix-4-the-look-for-guards-has-a-price.md) | A shard's look for guards slows ordinary statements, and fails some | open |

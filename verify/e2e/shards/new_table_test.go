@@ -10,8 +10,10 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/outbox"
+	"github.com/keelwright/keelwright/store/postgres"
 )
 
 // remake is a migration that makes the table of deposits anew, with some rows already in it.
@@ -139,6 +141,25 @@ func TestEventsAreRelayedBesideATableThatCannotBeGuarded(t *testing.T) {
 		}
 		_, err = pool.ExecContext(keelwright.Outside(b.ctx()), second.insert(customerAt(shard.Slots)+"/own"))
 		b.wantError(err, stray) // on the connection that the relay has given back
+	})
+}
+
+// A library runs this statement before each ordinary use. The control is a role that may read the store's tables.
+func TestARoleWithoutTheStoresTablesMayUseAFirstShardBeforeItsFirstMove(t *testing.T) {
+	awaitGuard := func(t *testing.T, grants string) {
+		b := newBank(t, onServer(localdb.Postgres)).split(1)
+		db, schema := b.branches[0].(sqlBranch).db, ""
+		check(db.QueryRow(`SELECT current_schema()`).Scan(&schema))
+		must(db.Exec(`CREATE ROLE tenant; GRANT USAGE ON SCHEMA ` + schema + ` TO tenant;
+			GRANT SELECT ON ` + grants + ` TO tenant`))
+		if _, err := db.Exec(`SET LOCAL ROLE tenant; ` + b.stores[0].(*postgres.Store).AwaitGuardStatement()); err != nil {
+			t.Error(err)
+		}
+	}
+	t.Run("control", func(t *testing.T) { awaitGuard(t, "deposits, keelwright_claim") })
+	t.Run("only its own table", func(t *testing.T) {
+		knownbug.Fails(t, "mix-4")
+		awaitGuard(t, "deposits")
 	})
 }
 
