@@ -207,3 +207,27 @@ func TestAnUpdateJustAfterStartIsNotConfirmedOffTheRecord(t *testing.T) {
 		t.Errorf("no acceptor has heard of the store, and Update = %v", err)
 	}
 }
+
+// The change stays, so the error must not let its caller repeat it.
+func TestAnUpdateThatNoAcceptorHearsOfIsUnknown(t *testing.T) {
+	t.Parallel()
+	cluster, db := keelwrighttest.New(t), openVesselIn(t, t.TempDir())
+	defer mustStart(t, cluster.ServiceProfile("vessel"), db).Close()
+	defer db.Close() // which stops it at once
+	record(t, db, 1)
+	for i := range 3 {
+		cluster.StopAcceptor(i)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := db.Update(ctx, "vessel", func(tx *embedded.Tx) error {
+		defer cancel()
+		return tx.Add("unheard", 1)
+	})
+	if !errors.Is(err, keelwright.ErrUnknown) {
+		t.Errorf("no acceptor has heard of the change, and Update = %v", err)
+	}
+	if n, err := db.Count("vessel", "unheard"); n != 1 || err != nil {
+		t.Errorf("the count is %d, %v", n, err)
+	}
+}
