@@ -247,6 +247,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [search-of-the-core-since-3970b333](search-of-the-core-since-3970b333.md): What was tried against vouching, names, the upgrade, failing stores and credentials.
 - [features-together](features-together.md): The changes since `3970b333`, each used beside the others.
 - [recorded-runs](recorded-runs.md): Calls and stores' rows under faults, checked against the guarantees.
+- [recorded-runs-since-832a2110](recorded-runs-since-832a2110.md): The same with `Go`, replicas and bad disks, and which changed checks became looser.
 - [loose-and-unsteady-checks](loose-and-unsteady-checks.md): What became of each loosened check and unsteady test, and how known bugs are counted.
 - [test-runs](test-runs.md): Seeds that failed, runs on starved machines, and checks that changed.
 - [newcomer-trial](newcomer-trial.md): What confused a first reader with only a clone, and what was fixed.
