@@ -24,4 +24,4 @@
 
 **Tests.** `TestATableThatLosesItsGuardSoonHasItBack`, and `new_table_test.go` beside it (`verify/e2e/shards`), in each SQL store. `TestEveryLanguageCanBeAShardAndCallOne` has the libraries.
 
-**Cost.** Only shards pay. A part takes two more round trips in PostgreSQL, and none in MariaDB and MySQL. An ordinary statement takes a look at the catalog. Until its first move, a first shard also reads its slots for each. A rebuilt table is searched once, by the index that a move needs.
+**Cost.** Only shards pay. A part takes two more round trips in PostgreSQL, and none in MariaDB and MySQL. An ordinary statement takes a look at the catalog, or the slots, or both ([mix-4](mix-4-the-look-for-guards-has-a-price.md)). A rebuilt table is searched once, by the index that a move needs.

@@ -177,6 +177,12 @@ func (s *Store) FindUnguarded(ctx context.Context) (string, error) {
 	}
 	ctx, cancel := s.watch.Bound(ctx)
 	defer cancel()
+	if !s.mayLack.Load() { // until the first move the slots settle it, and the catalog is dearer
+		if lacks, err := s.lacksASlot(ctx); !lacks && err == nil || ctx.Err() != nil {
+			return "", ctx.Err()
+		}
+		s.mayLack.Store(true)
+	}
 	triggers, err := sqlwork.ReadRows(ctx, s.outcomes, listGuards)
 	if err != nil {
 		return "", err

@@ -49,14 +49,23 @@ func (t *slotTx) CheckGuarded(ctx context.Context) error {
 }
 
 // AwaitGuardStatement returns SQL for a connection of another program's, which must be in no transaction. It waits
-// until FindUnguarded would find nothing, and fails after ten seconds.
+// until FindUnguarded would find nothing, and fails after ten seconds. A role that the session has taken may not be
+// allowed to read the slots. Those are then read as the role that logged in, which for a pool is allowed.
 func (s *Store) AwaitGuardStatement() string {
-	return `DO ` + quote(fmt.Sprintf(`DECLARE name text; BEGIN
+	return `DO ` + quote(fmt.Sprintf(`DECLARE name text; lacks bool; taken text; BEGIN
 	PERFORM pg_catalog.set_config('search_path', %s, true);
 	FOR look IN 1..200 LOOP
 		name := (%s);
 		IF name = '' THEN RETURN; END IF;
-		IF NOT %s THEN RETURN; END IF;
+		BEGIN
+			lacks := %[3]s;
+		EXCEPTION WHEN insufficient_privilege THEN
+			taken := current_setting('role');
+			PERFORM set_config('role', 'none', true);
+			lacks := %[3]s;
+			PERFORM set_config('role', taken, true);
+		END;
+		IF NOT lacks THEN RETURN; END IF;
 		PERFORM pg_sleep(0.05);
 	END LOOP;
 	RAISE 'keelwright: nothing was done, since this shard has not guarded its table %%: see its agent''s log', name;

@@ -10,7 +10,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/outbox"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -40,10 +39,7 @@ func (b sqlBranch) remake(deposits ...string) {
 // writers returns each way in which Keelwright writes a deposit at the second shard, once that has the last slot.
 func (b *bank) writers() map[string]func(deposit string) error {
 	c, ours, second := b.dial("desk"), customerAt(shard.Slots), b.branches[1].(sqlBranch)
-	pool := b.stores[1].(interface {
-		DB(*keelwright.Service) *sql.DB
-	}).DB(b.served[1])
-	b.Cleanup(func() { check(pool.Close()) })
+	pool := b.poolAt(1)
 	return map[string]func(string) error{
 		"a payload": func(deposit string) error {
 			ops := []keelwright.Op{{Service: service, By: ours, Payload: []byte(deposit)}}
@@ -144,23 +140,89 @@ func TestEventsAreRelayedBesideATableThatCannotBeGuarded(t *testing.T) {
 	})
 }
 
-// A library runs this statement before each ordinary use. The control is a role that may read the store's tables.
-func TestARoleWithoutTheStoresTablesMayUseAFirstShardBeforeItsFirstMove(t *testing.T) {
-	awaitGuard := func(t *testing.T, grants string) {
-		b := newBank(t, onServer(localdb.Postgres)).split(1)
-		db, schema := b.branches[0].(sqlBranch).db, ""
-		check(db.QueryRow(`SELECT current_schema()`).Scan(&schema))
-		must(db.Exec(`CREATE ROLE tenant; GRANT USAGE ON SCHEMA ` + schema + ` TO tenant;
-			GRANT SELECT ON ` + grants + ` TO tenant`))
-		if _, err := db.Exec(`SET LOCAL ROLE tenant; ` + b.stores[0].(*postgres.Store).AwaitGuardStatement()); err != nil {
-			t.Error(err)
-		}
-	}
-	t.Run("control", func(t *testing.T) { awaitGuard(t, "deposits, keelwright_claim") })
-	t.Run("only its own table", func(t *testing.T) {
-		knownbug.Fails(t, "mix-4")
-		awaitGuard(t, "deposits")
+func (b *bank) poolAt(n int) *sql.DB {
+	pool := b.stores[n].(interface {
+		DB(*keelwright.Service) *sql.DB
+	}).DB(b.served[n])
+	b.Cleanup(func() { check(pool.Close()) })
+	return pool
+}
+
+// Before the move, the same pool has found that there was nothing to guard.
+func TestATableThatIsNewAtAFirstShardTakesNoRowOfASlotThatHasLeft(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		first, pool := b.branches[0].(sqlBranch), b.poolAt(0)
+		must(pool.ExecContext(keelwright.Outside(b.ctx()), first.insert(customerIn(false)+"/own")))
+		b.moveOnce()
+		first.remake()
+		_, err := pool.ExecContext(keelwright.Outside(b.ctx()), first.insert(customerAt(shard.Slots)+"/stray"))
+		b.wantError(err, "belongs to another shard")
 	})
+}
+
+// The table cannot be guarded, so whatever looks for the guards fails, and names its row.
+func TestOnlyTheQueriesOfAReadOnlyTransactionNeedNoGuard(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) {
+		b := newBank(t, onServer(kind)).split(2)
+		b.moveOnce()
+		second, pool, stray := b.branches[1].(sqlBranch), b.poolAt(1), customerIn(false)+"/stray"
+		pool.SetMaxOpenConns(1)
+		second.remake(stray)
+		const query = `SELECT COUNT(*) FROM deposits`
+		ctx := keelwright.Outside(b.ctx())
+		for _, next := range []string{"", `COMMIT`, query + `; COMMIT`} {
+			tx := must(pool.BeginTx(ctx, &sql.TxOptions{ReadOnly: true}))
+			must(tx.ExecContext(ctx, query))
+			if next != "" {
+				_, err := tx.ExecContext(ctx, next)
+				b.wantError(err, stray)
+			}
+			check(tx.Commit())
+			_, err := pool.ExecContext(ctx, query) // which might call a function that writes
+			b.wantError(err, stray)
+		}
+		_, err := pool.BeginTx(ctx, nil)
+		b.wantError(err, stray)
+	})
+}
+
+// awaitGuardAs runs the statement that a library runs before each ordinary use, under a role that may read some tables.
+func (b *bank) awaitGuardAs(n int, tables string) error {
+	db, schema, role := b.branches[n].(sqlBranch).db, "", ""
+	check(db.QueryRow(`SELECT current_schema()`).Scan(&schema))
+	must(db.Exec(`CREATE ROLE tenant; GRANT USAGE ON SCHEMA ` + schema + ` TO tenant;
+		GRANT SELECT ON ` + tables + ` TO tenant`))
+	tx := must(db.Begin())
+	defer tx.Rollback()
+	must(tx.Exec(`SET LOCAL ROLE tenant`))
+	if _, err := tx.Exec(b.stores[n].(*postgres.Store).AwaitGuardStatement()); err != nil {
+		return err
+	}
+	if check(tx.QueryRow(`SELECT current_user`).Scan(&role)); role != "tenant" {
+		return errors.New("the session was left with the role " + role)
+	}
+	return nil
+}
+
+// The control is a role that may read the store's tables.
+func TestARoleWithoutTheStoresTablesMayUseAFirstShardBeforeItsFirstMove(t *testing.T) {
+	grants := map[string]string{"control": "deposits, keelwright_claim", "only its own table": "deposits"}
+	for name, tables := range grants {
+		t.Run(name, func(t *testing.T) {
+			if err := newBank(t, onServer(localdb.Postgres)).split(1).awaitGuardAs(0, tables); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// The table has another shard's row, so the guard never comes.
+func TestARoleWithoutTheStoresTablesWaitsForAGuardAfterAMove(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	b.moveOnce()
+	b.branches[1].(sqlBranch).remake(customerIn(false) + "/stray")
+	b.wantError(b.awaitGuardAs(1, "deposits"), "has not guarded its table deposits")
 }
 
 func TestAUserWhoSeesNoTriggersIsGivenNoUnguardedOutbox(t *testing.T) {
