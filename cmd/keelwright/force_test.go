@@ -107,7 +107,7 @@ func TestAnOperatorLearnsTheIDOfAPartWhoseEpochIsLost(t *testing.T) {
 	live, backup, profile := filepath.Join(s.dir, "yard"), filepath.Join(s.dir, "backup"), filepath.Join(s.dir, "c/services/yard.toml")
 	book := func(_ context.Context, tx *embedded.Tx, _ keelwright.Request) error { return tx.Add("booked", 1) }
 	db := must(embedded.Open(live, book))
-	service := must(keelwright.Start(s.ctx, profile, backsUp{db, func() error { return os.CopyFS(backup, os.DirFS(live)) }}))
+	service := must(keelwright.Start(s.ctx, profile, backsUp{db, live, backup}))
 	s.eventually("status -p c/admin.toml", "0, 1, 2") // Start does not wait for the acceptors
 	client := s.dial("c/client.toml")
 	id := must(client.Commit(s.ctx, op("yard", "")))
@@ -170,7 +170,7 @@ func TestForcingWhatARestoredStoreHolds(t *testing.T) {
 	profile := filepath.Join(s.dir, "c/services/yard.toml")
 
 	db := open(live)
-	service := must(keelwright.Start(s.ctx, profile, backsUp{db, func() error { return os.CopyFS(backup, os.DirFS(live)) }}))
+	service := must(keelwright.Start(s.ctx, profile, backsUp{db, live, backup}))
 	s.eventually("status -p c/admin.toml", "0, 1, 2") // Start does not wait for the acceptors
 	id := must(s.dial("c/client.toml").Commit(s.ctx, op("yard", "")))
 	force := "force " + id.String() + " -p c/admin.toml"
@@ -205,11 +205,13 @@ func TestForcingWhatARestoredStoreHolds(t *testing.T) {
 // backsUp is a store that is copied just before it applies a commit.
 type backsUp struct {
 	keelwright.Store
-	copy func() error
+	live, backup string
 }
 
 func (b backsUp) Commit(ctx context.Context, part keelwright.Part) error {
-	if err := b.copy(); err != nil {
+	if err := os.CopyFS(b.backup, os.DirFS(b.live)); errors.Is(err, os.ErrNotExist) {
+		return errors.Join(err, os.RemoveAll(b.backup)) // its log renamed a file meanwhile, and the service tries again
+	} else if err != nil {
 		return err
 	}
 	return b.Store.Commit(ctx, part)
