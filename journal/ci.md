@@ -56,6 +56,11 @@ At `832a2110`, CI's own machine took 39 minutes and 52,000 s of CPU, twice ours,
 
 Jobs without deadlines now go first. The others get at least two cores each, and beyond half of the machine one starts only while it is measured to be under 55% busy. That gives up the quarter of an hour for a run that passes. The last lines of a run now have each failed job's last complaint.
 
+| commit | minutes | CPU, s | result |
+| --- | --: | --: | --- |
+| `b2ac04dc` | 36 | 22,933 | Other work kept the machine busy. No test missed a deadline. Three jobs failed: two planted bugs had been hidden, a page was missing, and we had trimmed the build cache under one. |
+| `f3ff2e72` | 25 | 21,161 | One test failed, beside some other work. It copied a running store while its log renamed a file, and the half-made copy failed every later try. It now begins again. |
+
 ## Left to try
 
 - Share one database server among a package's slices. Each of MySQL's 23 starts its own.

@@ -56,3 +56,14 @@ No test of `832a2110`, scenario or planted bug is gone. No limit on time rose, a
 | The lab's bookings share a deadline | It is up to 20 ms sooner, and waits still count from when a booking was due. |
 | Some planted bugs have new text, and one is now caught by a story in place of the simulator | Each is the same fault. |
 | The simulator's waits, the model's liveness, one test of check-10, and the limits on statements | Stricter. |
+
+## Two other searches
+
+Neither searcher wrote the code, and neither found a wrong answer.
+
+**The commit path, at `b06517f2`.** A commit's row was deleted under two or three PostgreSQL replicas, beside other faults, and all 104 losses were noticed within 1.7 s. Replicas of `3970b333` took part in 48 of them. Each of 18,412 calls of `Client.Go` had one callback, which matched the stores.
+Of 3,000 fresh seeds, 77312779 misses P4 by the known [core-20](bugs/core-20-a-second-founding-leaves-locks.md). Of 26 audit scenarios, 14 failed, mostly on time with five running at once on four cores. Their waits were not all traced. Those that were are [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md), and one check fires when a second replica stops for the same loss.
+In small runs with PostgreSQL, the median of the longest time to settle rose from 852 ms to 1,518. The three cases that were read came at a cold start, and the rise is **not traced.**
+
+**The databases' features together.** It found [mix-1](bugs/mix-1-an-unguarded-table-stopped-the-relay.md), [mix-2](bugs/mix-2-keys-failed-serializable-work.md) and [mix-4](bugs/mix-4-the-look-for-guards-has-a-price.md), which came from these changes, and the older [mix-3](bugs/mix-3-a-repeated-deletion-stopped-a-move.md).
+No handler ran twice for 12,612 replayed tickets, and 4,261 mostly SERIALIZABLE commits had no write skew. It left out failovers to a standby.

@@ -42,3 +42,44 @@ The machine was 22% idle, and never waited for a disk. `perf` sampled another ru
 **Why the last were last.** They did hardly more work, with 5.5 parts against 5.0. No service was to blame: half of them waited last for 57 different ones, against 66 for all bookings. But half of them began in just 10 of the run's 750 spells of 20 ms, and every phase took twice as long. So the tail is brief stalls of the whole machine.
 
 **What follows.** A typical booking spends under a tenth of its time in a store. The rest is the hold, and waits for a poll or a core, on a machine that is three quarters busy. So give each role less to do, and take waits out of the path.
+
+## After the first short paths, at `f3ff2e72`
+
+This has [the services' changes](a-services-short-path.md), [six shards](lanes.md), [the resting hold](resting-hold.md), [cheaper calls](client-calls.md) and a cheaper lab. The builds ran in turn, for the whole 40 s.
+
+| pair | `3970b333`: stolen, % | p99, ms | CPU, µs | `f3ff2e72`: stolen, % | p99, ms | CPU, µs |
+| --- | --: | --: | --: | --: | --: | --: |
+| the warm-up | 2.2 | 43.6 | 795 | 12.7 | 1.8% failed | 746 |
+| 1 | 7.3 | 39.7 | 747 | 6.4 | 31.4 | 784 |
+| 2 | 7.4 | 38.1 | 749 | 4.9 | 30.3 | 792 |
+| 3 | 1.4 | 24.9 | 799 | 0.3 | 14.9 | 816 |
+| 4 | 0.2 | 20.0 | 811 | 1.0 | 19.5 | 826 |
+
+The median fell by 2 ms or more in each pair. **The p99's gain is not beyond the noise of the host,** and in an earlier run of 15 s `3970b333` had 15.9 ms. The best run is **three times the limit.** These figures are of that one.
+
+| phase, ms | half are done | 90% | 99% | the last | a typical booking | the slowest 1% |
+| --- | --: | --: | --: | --: | --: | --: |
+| from the submit to the first service's lock | 2.1 | 3.8 | 5.4 | 27.2 | 2.3 | 4.5 |
+| from there to the lock of the last to vote | 2.6 | 3.7 | 5.5 | 28.9 | 2.4 | 4.7 |
+| its sync and vote | 0.5 | 0.9 | 1.9 | 22.6 | 0.6 | 1.1 |
+| from its vote to the answer | 2.9 | 4.2 | 6.3 | 26.0 | 2.9 | 6.8 |
+| **in all** | **8.2** | **10.5** | **14.5** | **36.7** | **8.2** | **17.2** |
+
+| for each booking | computing, µs | in the kernel, µs | waiting for a core, µs | syncs |
+| --- | --: | --: | --: | --: |
+| 400 services | 269 | 183 | 519 | 1.65 |
+| the coordinator | 84 | 85 | 50 | 0.07 |
+| two followers | 30 | 21 | 34 | 0.12 |
+| eight clients | 82 | 59 | 139 | 0 |
+
+The machine was 23% idle. The slowest 1% had 5.4 parts. Half of them began in 19 of 2,000 spells, and waited last for 40 different services. So the tail is still stalls of everything at once, and we have not found their cause.
+
+**What stands in the way.**
+
+- **A wake-up of a service.** A batch costs 274 µs, where it cost 311, and the model's costs about 130. But there are a ninth more of them, so the saving went on a shorter wait and none on spare CPU. Holds of 2 to 5 ms all give about the same p99.
+- **The coordinator** now takes 169 µs, where it took 136, for its further shards and polls. That cancels what clients saved.
+- **Go's threads** are not the whole of it. `Client.Go` took clients to 119 µs, and its best p99 was 14.5 ms. With one thread for each service and client, the sum fell only to about 765 µs.
+
+**Pushed further.** `peak` fails 26% of its bookings at 100,000 a second and 55% at 150,000, with the coordinator's state machine [the limit](lanes.md) at its top rate.
+We also ran `harborline` for 5 s with six acceptors, with loss in bursts, at 60,000 a second and in steps, four times for each build. The host took 5 to 48% of the CPU in 31 of the 32 runs, so they compare nothing.
+No promise broke in any. The one quiet run was of the new build with six acceptors, and had a p99 of 57 ms. At best, 29% failed at 60,000 a second, and 35% in steps.
