@@ -51,8 +51,10 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (ID, error) {
 // slow holds up the others for about 2 ms. A panic in done ends the program, as in any goroutine.
 //
 // Nothing slows a caller down. If it begins more than the cluster can take, done gets [ErrRefused].
-func (c *Client) Go(ctx context.Context, ops []Op, done func(ID, error)) {
-	c.engine().Go(ctx, ops, done)
+//
+// With any option, such as a [Key], it is [Client.Exec] on a goroutine of its own, and done gets the result's id.
+func (c *Client) Go(ctx context.Context, ops []Op, done func(ID, error), opts ...TxOption) {
+	c.engine().Go(ctx, ops, done, opts...)
 }
 
 // Exec is like [Client.Commit], but returns each service's result, and takes options. The services keep

@@ -77,6 +77,22 @@ func TestGoTellsWhatCommitWould(t *testing.T) {
 	p.wantApplied(t, 2, "as it was")
 }
 
+func TestGoWithAKeyCommitsOnce(t *testing.T) {
+	ctx, client := dial(t)
+	p := serve(t, 1, put)
+	told := make(chan answer)
+	var ids [2]keelwright.ID
+	for i := range ids {
+		client.Go(ctx, []keelwright.Op{p.op("once")}, func(id keelwright.ID, err error) { told <- answer{id, err} },
+			keelwright.Key(p.services[0], "order 7"))
+		got := answerOf(ctx, t, told)
+		if ids[i] = got.id; got.err != nil || got.id == (keelwright.ID{}) || got.id != ids[0] {
+			t.Errorf("call %d was told %v of %s, and the first of %s", i, got.err, got.id, ids[0])
+		}
+	}
+	p.wantApplied(t, 1, "once")
+}
+
 func TestGoIsRefusedInsideATransaction(t *testing.T) {
 	ctx, client := dial(t)
 	p := serve(t, 1, put)

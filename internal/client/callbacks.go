@@ -13,9 +13,17 @@ import (
 
 // Go is described at the root package's. It is Commit, cut in two where the first try waits for its outcome. The
 // second half runs once that wait would end. If the try cannot be sent at once, a goroutine does the whole.
-func (c *Client) Go(ctx context.Context, ops []api.Op, done func(api.ID, error)) {
+func (c *Client) Go(ctx context.Context, ops []api.Op, done func(api.ID, error), opts ...TxOption) {
 	if done == nil {
 		panic("keelwright: Client.Go needs a function to tell the outcome to")
+	}
+	if len(opts) > 0 {
+		p, own := planExec(ctx, ops), slices.Clone(opts)
+		go func() {
+			result, err := c.carryOut(ctx, p, own)
+			done(result.ID, err)
+		}()
+		return
 	}
 	b := &callback{client: c, ctx: ctx, done: done}
 	if err := c.planCommit(ctx, &b.plan, ops); err != nil {
