@@ -68,4 +68,6 @@ const (
 	soleAllowance = 24 * time.Millisecond
 	// That must have lasted for soleGrace. Clients do not all move at once, and services pay for both meanwhile.
 	soleGrace = 400 * time.Millisecond
+	// The successor of a member that coalesced has crowdingInherited in which to find that it must do so too.
+	crowdingInherited = 500 * time.Millisecond
 )

@@ -35,7 +35,24 @@ func (c *Conn) publish(n *node.Node, open []protocol.Epoch) {
 		}
 		candidates[i] = Candidate{epoch, n.Distance(c.machine.Peer(id)), c.waits[id]}
 	}
+	inheritCrowding(c.coordinators.Load().candidates, candidates)
 	close(c.coordinators.Swap(&coordinators{candidates, time.Now(), make(chan struct{})}).replaced)
+}
+
+// inheritCrowding keeps clients at one coordinator when a member that coalesces falls silent. The others have had too
+// little to do to know that machines are short of CPU, and to spread the backlog over them would double its wake-ups.
+func inheritCrowding(before, after []Candidate) {
+	for _, gone := range before {
+		if !gone.coalescing.Load() || slices.ContainsFunc(after, func(x Candidate) bool { return x.id() == gone.id() }) {
+			continue
+		}
+		for _, x := range after {
+			if x.group() == gone.group() {
+				x.inheritedUntil = time.Since(processStart) + crowdingInherited
+				x.setCoalescing(true)
+			}
+		}
+	}
 }
 
 // frozenAfter is far longer than a running client goes without a turn, and than a session lasts in silence.
@@ -137,9 +154,17 @@ type WaitStats struct {
 	coalescing  atomic.Bool  // it batches its messages to services, whose machines are short of CPU
 	gathers     atomic.Bool  // it is our sole coordinator although it is far away
 	sinceCommit atomic.Int32 // waits begun since the last commit
+
+	inheritedUntil time.Duration // it counts as coalescing until then, since processStart; touched only in turns
 }
 
+// setCoalescing takes what the acceptor last said.
 func (r *WaitStats) setCoalescing(coalescing bool) {
+	if !coalescing && r.inheritedUntil != 0 {
+		if coalescing = time.Since(processStart) < r.inheritedUntil; !coalescing {
+			r.inheritedUntil = 0
+		}
+	}
 	if r.coalescing.Load() != coalescing {
 		r.coalescing.Store(coalescing)
 		r.gathers.Store(false)

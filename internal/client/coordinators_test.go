@@ -151,6 +151,36 @@ func TestClientsLeaveASlowSoleCoordinatorTogetherAndComeBack(t *testing.T) {
 	})
 }
 
+func TestClientsStayTogetherWhenTheirSoleCoordinatorDies(t *testing.T) {
+	for _, crowded := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(processStart))
+			before := candidatesOf(1)
+			before[0].setCoalescing(crowded)
+			after := before[1:]
+			inheritCrowding(before, after)
+			together := func() bool {
+				for _, x := range after {
+					x.setCoalescing(false) // neither has had any work
+				}
+				atSecond := 0
+				for range 1000 {
+					if pick(after) == after[0] {
+						atSecond++
+					}
+				}
+				return atSecond > 950
+			}
+			if together() != crowded {
+				t.Errorf("the dead member coalesced: %v; the clients stayed together: %v", crowded, !crowded)
+			}
+			if time.Sleep(crowdingInherited); together() {
+				t.Error("they still gather, though no member has found it needful")
+			}
+		})
+	}
+}
+
 func TestPickAnyAvoidsAGroupIfItCan(t *testing.T) {
 	for candidates, i := candidatesOf(2), 0; i < 100; i++ {
 		if pickAny(candidates, 0).group() == 0 {
