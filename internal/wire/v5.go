@@ -168,6 +168,49 @@ func (c *codec) helloVersion5(m *protocol.Hello) {
 	}
 }
 
+// leftOutMark ends a series' unconfirmed incarnations in version 5, if it leaves members out. They follow it in the
+// lowest bits. No disk has such an incarnation, since those are odd.
+const leftOutMark protocol.Incarnation = 0x6c65_6674_6f74 << 16
+
+// seats5 has release 3970b333 take a member that is left out for one that has lost its disk, which has no say in
+// ballot 0 either. For that it scrambles every incarnation that the member could hold, in a way that differs for each
+// series, since a disk claims those that it has caught up with. That release passes them on as they are. So it is safe
+// to roll an acceptor back at any time, and its log stays in format 5.
+func (c *codec) seats5(m *protocol.Series) {
+	seats, others := m.Incarnations, m.Unconfirmed
+	if !c.reading && m.LeftOut != 0 {
+		seats, others = scrambleSeats(m.ID, m.LeftOut, seats, others)
+		others = append(others, leftOutMark|protocol.Incarnation(m.LeftOut)<<1)
+	}
+	c.incarnations(&seats)
+	c.incarnations(&others)
+	if !c.reading {
+		return
+	}
+	if n := len(others) - 1; n >= 0 && others[n]&^0xfffe == leftOutMark && others[n] != leftOutMark {
+		m.LeftOut = protocol.Members(others[n]) >> 1
+		seats, others = scrambleSeats(m.ID, m.LeftOut, seats, others[:n])
+	}
+	m.Incarnations, m.Unconfirmed = seats, others
+}
+
+// scrambleSeats is its own inverse.
+func scrambleSeats(id protocol.SeriesID, leftOut protocol.Members, seats, others []protocol.Incarnation) (
+	newSeats, newOthers []protocol.Incarnation,
+) {
+	key := protocol.Incarnation(id)*0x9e37_79b9_7f4a_7c15 | 1
+	for i, b := range seats {
+		if i < protocol.MaxMembers && leftOut.Has(protocol.Member(i)) {
+			b ^= key
+		}
+		newSeats = append(newSeats, b)
+	}
+	for _, b := range others {
+		newOthers = append(newOthers, b^key)
+	}
+	return newSeats, newOthers
+}
+
 // binding5 ends with two texts. A Bound has its second shard in the first, and the other was a credential's key.
 func (c *codec) binding5(b *protocol.Binding, secondShard *string) {
 	c.plainBinding(b)

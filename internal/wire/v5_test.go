@@ -1,6 +1,8 @@
 package wire_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"os"
 	"reflect"
@@ -89,6 +91,19 @@ func TestVersion5HasASentenceForEachOfItsCauses(t *testing.T) {
 		read, err := decode(encode5(protocol.Vote{Cause: cause}, protocol.Refusal{Why: why}))
 		if err != nil || read[0].(protocol.Vote).Cause != cause || read[1].(protocol.Refusal).Why.Cause != cause {
 			t.Errorf("cause %d was read as %#v, %v", cause, read, err)
+		}
+	}
+}
+
+// That release counts no lost disk in ballot 0, and must still be able to open the log.
+func TestTheEarlierReleaseTakesAMemberThatIsLeftOutForALostDisk(t *testing.T) {
+	saved := record(protocol.SeriesRecord{Series: seriesWithout2})
+	if wire.VersionOf(saved) != protocol.Version5 {
+		t.Error("the series is not saved in version 5")
+	}
+	for incarnation, named := range map[uint64]bool{1: true, 3: true, 5: false, 7: false} {
+		if bytes.Contains(saved, binary.LittleEndian.AppendUint64(nil, incarnation)) != named {
+			t.Errorf("whether it names incarnation %d is not %t: %x", incarnation, named, saved)
 		}
 	}
 }

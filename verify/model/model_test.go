@@ -39,6 +39,14 @@ var models = []Model{
 	{Acceptors: 5, Ballots: "T", Restores: true},
 	{Acceptors: 3, Ballots: "T", Lies: AtAnyTime, Restarts: true},
 	{Acceptors: 5, Ballots: "T", Lies: AtAnyTime},
+	{Acceptors: 3, LeftOut: 1, Ballots: "T", Disks: Resumed, Restarts: true},
+	{Acceptors: 3, LeftOut: 1, Ballots: "T", Disks: Empty},
+	{Acceptors: 3, LeftOut: 1, Ballots: "T", Disks: Twin},
+	{Acceptors: 3, LeftOut: 1, Ballots: "T", Disks: Replaced},
+	{Acceptors: 3, LeftOut: 1, Ballots: "T", Restores: true},
+	{Acceptors: 3, LeftOut: 1, Ballots: "T", Lies: AtAnyTime},
+	{Acceptors: 5, LeftOut: 1, Ballots: "T", Disks: Resumed},
+	{Acceptors: 5, LeftOut: 2, Ballots: "T", Disks: Resumed},
 }
 
 var largeModels = []Model{
@@ -73,6 +81,15 @@ var largeModels = []Model{
 	{Acceptors: 3, Ballots: "TT", Lies: AtAnyTime},
 	{Acceptors: 3, Ballots: "TC", Lies: AtAnyTime},
 	{Acceptors: 3, Ballots: "CT", Lies: AtAnyTime},
+	{Acceptors: 3, LeftOut: 1, Ballots: "TT", Disks: Resumed},
+	{Acceptors: 3, LeftOut: 1, Ballots: "TC", Disks: Resumed},
+	{Acceptors: 3, LeftOut: 1, Ballots: "CT", Disks: Resumed},
+	{Acceptors: 3, LeftOut: 1, Ballots: "TT", Restores: true},
+	{Acceptors: 3, LeftOut: 1, Ballots: "TC", Restores: true},
+	{Acceptors: 3, LeftOut: 1, Ballots: "CT", Restores: true},
+	{Acceptors: 3, LeftOut: 1, Ballots: "TT", Lies: AtAnyTime},
+	{Acceptors: 3, LeftOut: 1, Ballots: "TC", Lies: AtAnyTime},
+	{Acceptors: 3, LeftOut: 1, Ballots: "CT", Lies: AtAnyTime},
 }
 
 var hugeModels = []Model{
@@ -121,6 +138,9 @@ func name(m Model) string {
 	}
 	if m.Lies == AtAnyTime {
 		disks += "-lies"
+	}
+	if m.LeftOut > 0 {
+		disks += fmt.Sprint("-without-", m.LeftOut)
 	}
 	return fmt.Sprintf("%d-%s-%s", m.Acceptors, m.Ballots, disks)
 }

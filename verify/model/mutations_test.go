@@ -104,6 +104,17 @@ var mutations = []struct {
 	{"a participant settles before it syncs", SettleBeforeSync, three("C", Whole), stranded},
 	{"a client is told aborted for expired", ExpiredIsAborted, three("C", Whole), bothTold},
 	{"a restored store discards what has expired", ExpiredDiscards, Model{Acceptors: 3, Ballots: "C", Restores: true}, changeLost},
+
+	{"a member that is left out counts in ballot 0", LeftOutCountsInZero, leavingOut(3, 1), bothTold},
+	{"a member that is left out counts in ballot 0, of five", LeftOutCountsInZero, leavingOut(5, 1), bothTold},
+	{"a member that is left out tells the learners", LeftOutTellsLearners, leavingOut(3, 1), bothTold},
+	{"a narrow quorum needs no participant", NarrowNeedsNoParticipant, leavingOut(3, 1), wouldDiffer},
+	{"a narrow quorum makes do with most of the included members", NarrowLacksAMember, leavingOut(5, 1), bothTold},
+	{"there is no narrow quorum", NoNarrowQuorum, leavingOut(3, 1), needsBoth},
+}
+
+func leavingOut(size, away int) Model {
+	return Model{Acceptors: size, LeftOut: away, Ballots: "T", Disks: Resumed}
 }
 
 func TestMutationsAreCaught(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	service   = "internal/service"
 )
 
-var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs, admissionBugs)
+var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, leftOutBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs, admissionBugs)
 
 var basicBugs = []bug{
 	// Paxos.
@@ -29,7 +29,7 @@ var basicBugs = []bug{
 		{protocol, "dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, reply: m})", "dl.peers.send(to, m)"},
 	}},
 	{"quorum-of-f", "F acceptors make a quorum.", []edit{
-		{protocol, "a.Intact > a.Size/2", "a.Intact >= a.Size/2"},
+		{protocol, "return a.Intact-a.LeftOut > a.Size/2", "return a.Intact-a.LeftOut >= a.Size/2"},
 	}},
 	{"first-vote-commits", "One prepared vote is enough to commit.", []edit{
 		{protocol, "p.prepared == p.everyService()", "p.prepared != 0"},

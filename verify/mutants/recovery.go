@@ -7,7 +7,7 @@ var recoveryBugs = []bug{
 		{protocol, "case s.Incarnations != nil && m.Incarnation == s.Incarnations[from]:", "case s.Incarnations != nil && (m.Incarnation == s.Incarnations[from] || m.LostIn(s, from)):"},
 	}},
 	{"restarted-tells-learners", "A restarted acceptor tells clients and participants what it has accepted.", []edit{
-		{protocol, "e != nil && ga.peers.runningSince(e.series) &&", "e != nil &&"},
+		{protocol, "e != nil && ga.peers.mayTellLearners(e.series) &&", "e != nil &&"},
 	}},
 	{"learner-believes-one", "A client or a participant takes one acceptance for the outcome.", []edit{
 		{protocol, "Intact: heard.Count()}", "Intact: size}"},
@@ -188,7 +188,7 @@ var recoveryBugs = []bug{
 		{protocol, "min(a.Lost, a.Size/2)", "a.Lost"},
 	}},
 	{"lost-disk-counts-in-ballot-0", "A disk that is known to be lost helps to choose in ballot 0, with no participant.", []edit{
-		{protocol, "return a.Intact > a.Size/2 && !a.UnknownSeries", "return a.Majority() && !a.UnknownSeries"},
+		{protocol, "return a.Intact-a.LeftOut > a.Size/2 && !a.UnknownSeries", "return a.Majority() && !a.UnknownSeries"},
 	}},
 	{"old-disk-takes-a-stray-commit", "A restarted member takes a commit in ballot 0 before it has heard from every other.", []edit{
 		{protocol, "return !ps.runningSince(s) && slices", "return false && slices"},
@@ -210,8 +210,8 @@ var recoveryBugs = []bug{
 	}},
 	{"unrestarted-are-trusted", "F+1 acceptors that have never restarted make do with one participant.", []edit{
 		{protocol, "	Lost   int //", "Unrestarted int\nLost int //"},
-		{protocol, "Intact: counted.Count() - lost,", "Unrestarted: t.unrestarted.Count(), Intact: counted.Count() - lost,"},
-		{protocol, "return a.Wide() || a.bare() }", "return a.Wide() || a.bare() || a.Unrestarted > a.Size/2 && a.Participants >= Some }"},
+		{protocol, "Lost: lost.Count(),", "Lost: lost.Count(), Unrestarted: t.unrestarted.Count(),"},
+		{protocol, "return a.Wide() || a.bare() ||", "return a.Wide() || a.bare() || a.Unrestarted > a.Size/2 && a.Participants >= Some ||"},
 	}},
 	{"ballot-has-two-values", "A transaction's ballot may propose whatever its phase 1 finds.", []edit{
 		{protocol, "valueOf(p.proposal.Ballot) == value ||", "true ||"},

@@ -21,6 +21,7 @@ type oracle struct {
 	byID         map[protocol.ID]*transaction
 	closings     map[protocol.Epoch]*closing
 	incarnations map[protocol.SeriesID][]protocol.Incarnation
+	absences     map[protocol.SeriesID]absence
 	listed       map[protocol.SeriesID]*[protocol.MaxMembers]protocol.Ranges // the lists that each member has ever saved or dropped
 	decoder      wire.Decoder
 	lastCommit   time.Duration // when the latest transaction told as committed was minted
@@ -132,6 +133,7 @@ func newOracle() oracle {
 	withSteps := stepsOracle{map[run]protocol.Part{}, map[string][]*transaction{}, map[string]protocol.ID{}}
 	return oracle{
 		stepsOracle: withSteps, byID: map[protocol.ID]*transaction{}, closings: map[protocol.Epoch]*closing{},
+		absences:     map[protocol.SeriesID]absence{},
 		incarnations: map[protocol.SeriesID][]protocol.Incarnation{}, listed: map[protocol.SeriesID]*[protocol.MaxMembers]protocol.Ranges{},
 	}
 }
@@ -194,6 +196,7 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 		}
 		if len(r.Series.Incarnations) > 0 && r.Series.ID.Group() == a.group.id {
 			w.incarnations[r.Series.ID] = r.Series.Incarnations
+			w.noteAbsence(r.Series)
 		}
 	case protocol.Phase2a:
 		t, outcome := w.transaction(r.ID), r.Votes.Outcome()

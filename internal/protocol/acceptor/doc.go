@@ -27,6 +27,7 @@
 //	disk.go, catalog.go               what members tell each other of their disks and series
 //	inquire.go, unrecorded.go         when and how participants stand in for acceptors
 //	stand_in.go                       when they do so in an even group
+//	left_out.go                       when an odd group's series leave out a member, so that one participant is enough
 //	doubt.go                          how an abort is put to the services first; see package dispute
 //	witnesses.go                      which aborts a client is told only with a service's word, after a replacement
 //	findings.go                       how disputes, told aborts and operators' orders are kept

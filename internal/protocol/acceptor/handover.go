@@ -177,6 +177,7 @@ func (ho *handover) onHandoverOffer(from protocol.Peer, m protocol.HandoverOffer
 	}
 	// Its seats are another group's, and there may be more or fewer than ours. It names none of our disks.
 	m.Series.Incarnations, m.Series.Unconfirmed = slices.Repeat([]protocol.Incarnation{stranger}, ho.cfg.Size), nil
+	m.Series.LeftOut = 0
 	s := ho.ledger.merge(m.Series)
 	if s == nil {
 		return

@@ -23,6 +23,9 @@ func (co *collector) mayPress(c *coordination) bool {
 		}
 	}
 	s := c.epoch.series
+	if c.Prepared() != 0 && co.peers.canGoNarrow(s) {
+		return false // one that has voted is enough for an abort
+	}
 	return !co.even() && !co.peers.canGoWide(s) && co.peers.canDecideIn(s) && c.epoch.Promised(c.id.Digest).IsZero() &&
 		(c.pressedAt == 0 || co.now < c.pressedAt+maxRivalTimeout)
 }
@@ -62,6 +65,9 @@ func (c *coordination) pressedFor(service string) bool {
 func (tk *takeover) awaitsDirectVotes(c *coordination) bool {
 	g, begun := tk.gatherer.gatherings.get(c.id)
 	s := c.epoch.series
+	if begun && g.prepared != 0 && tk.peers.canGoNarrow(s) {
+		return false
+	}
 	return begun && !tk.even() && g.accepted.Outcome == protocol.Undecided && c.highest.IsZero() && !c.pressAnswered && !tk.peers.path.direct &&
 		!tk.peers.canGoWide(s) && tk.peers.canDecideIn(s) && (c.pressedAt == 0 || tk.now < c.pressedAt+maxRivalTimeout)
 }

@@ -75,3 +75,22 @@ func TestAnEvenGroupWithTwoRestartsNeedsAnotherMemberOrEveryParticipant(t *testi
 		}
 	}
 }
+
+func TestASeriesThatLeavesMembersOutNeedsAllTheOthersAndOneParticipant(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		a := quorum.Answers{Size: size, Intact: size - 1, AllIncluded: true}
+		if a.InHigherBallot() || a.Wide() || !a.InBallotZero() {
+			t.Errorf("%+v should be a quorum only in ballot 0", a)
+		}
+		if a.Participants = quorum.Some; !a.InHigherBallot() {
+			t.Errorf("%+v is no quorum", a)
+		}
+		a = quorum.Answers{Size: size, Intact: quorum.Majority(size), LeftOut: 1, Participants: quorum.Some}
+		if a.InBallotZero() || a.InHigherBallot() {
+			t.Errorf("%+v is a quorum, though it rests on a member that is left out", a)
+		}
+		if a.Participants = quorum.All; !a.InHigherBallot() {
+			t.Errorf("%+v is no quorum, though P4 promises that", a)
+		}
+	}
+}
