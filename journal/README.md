@@ -99,6 +99,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 - [unknown-ids](unknown-ids.md): Work on unknown ids gets a fixed share.
 - [a-failing-store](a-failing-store.md): One service's dead database fails only the work that needs it.
+- [leaving-out-an-absent-member](leaving-out-an-absent-member.md): An odd group's new series do without a member that is away, so a dead service keeps no other's locks.
 - [containment](containment.md): Slow services are asked first, and excess work is shed at the client. Partly superseded.
 - [overload](overload.md): One rule replaced nine limits.
 - [saturated-hosts](saturated-hosts.md): The services of one process share a limit, since they share a queue.

@@ -61,17 +61,20 @@ func TestALeftOutMembersCommitIsFoundThroughAnyService(t *testing.T) {
 	for _, x := range []*rig{r, same} {
 		x.rejoinC()
 		x.delay("B", "Phase2a Phase1a Decision Close1a")
+		x.delay("B C", "Position") // which would give the snapshot away
 	}
 	same.isolate("A")
 	r.delay("port", "Decision")
 	r.submit("A")
 	r.run(time.Second)
 	r.require("vessel applies t1")
-	r.isolate("C")
 	r.down("A", "vessel", "client")
 	r.lose()
+	r.delay("C", "Phase1a Close1a") // it only shows them that nobody has been replaced
 	r.resume("A", same)
 	r.rewire()
+	r.run(100 * time.Millisecond)
+	r.isolate("C")
 	r.run(10 * time.Second)
 	r.requireOneOutcome()
 }

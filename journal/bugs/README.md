@@ -505,7 +505,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-270](core-270-a-lost-part-commits-late.md) | A part that its store has lost can commit after its key was free | fixed |
 | [core-271](core-271-one-cut-link-stops-the-floors.md) | A service that cannot reach one acceptor of an odd group raises no floor | fixed |
 | [core-280](core-280-a-process-keeps-an-abort-to-itself.md) | After more than F old disks, a process that knows of an abort says only that its part is held | fixed |
-| [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open |
+| [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md) | While an acceptor is away, a service that dies keeps the other services' locks | open, for transactions from before the absence |
 | [check-21](check-21-acceptors-duel-over-slow-services.md) | While an acceptor is away, the others outbid each other for as long as a service is slow | fixed |
 | [check-20](check-20-a-lookup-holds-up-a-retirement.md) | After a majority of disks were lost, one lookup kept the group from retiring | fixed |
 | [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | open |

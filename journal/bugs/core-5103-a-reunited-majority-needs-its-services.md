@@ -6,4 +6,7 @@
 
 **Cause.** A member that has been out of touch may have been replaced, so its commit is not accepted until the services or a majority without it have been heard. It widens [check-10](check-10-a-dead-service-holds-up-a-whole-majority.md), and even groups have neither.
 
+**A fix that failed.** [A series that leaves out the absent member](../leaving-out-an-absent-member.md) could commit with one service. But the two acceptors and that service hold the same after a replacement and a snapshot, where the group has aborted.
+`TestALeftOutSeriesIsNotDecidedByAReplacedMachineAndASnapshot` then ends in two outcomes, so that rule is not used once the two have lost touch.
+
 **Test.** `TestABareMajorityThatLostTouchCommitsWithAServiceDown` (`internal/protocol`) is expected to fail.
