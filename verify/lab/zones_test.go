@@ -33,3 +33,14 @@ func TestSixAcceptorsOutlastAZoneThatLosesItsLastWrites(t *testing.T) {
 		t.Errorf("%d locks were frozen", r.FrozenLocks)
 	}
 }
+
+// This is scenarios/away-and-a-service-dies.toml in short. The service stays down for longer than P4's five seconds.
+func TestThreeAcceptorsWithOneAwayLoseAServiceAndFreezeNoLock(t *testing.T) {
+	t.Parallel()
+	s := small(t, "11s", `{at = "500ms", for = "10s", do = "kill", target = ["acceptor:0"]},
+		{at = "4s", for = "6s", do = "kill", target = ["service:1"]}`, "cluster.service_processes=3")
+	s.Load.Work.Duration = 200 * time.Millisecond // so that the service takes some votes with it
+	if r, _ := mustHold(t, s); r.FrozenLocks > 0 {
+		t.Errorf("%d locks were frozen", r.FrozenLocks)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,7 +87,10 @@ func startOld(t *testing.T, old build) *book {
 func (b *book) rollBack(old build) {
 	b.exec("mariadb", `UPDATE keelwright_format SET version = 4`)
 	for _, name := range append([]string{acceptors[0]}, users...) {
-		must(b.T, b.processes[name].Stop())
+		if must(b.T, b.processes[name].Stop()); name == acceptors[0] {
+			time.Sleep(time.Second) // so that the others open series that leave it out, which the old build must close too
+			b.awaitProgress("the stop of " + name)
+		}
 		b.start(name, old, slices.Contains(clients, name))
 		b.await("the cluster after the return of "+name, b.whole)
 	}
