@@ -1,6 +1,11 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
+)
 
 // The tuning constants of a client. A change to any can cost time or refuse work, and cannot change an outcome.
 
@@ -29,6 +34,18 @@ const (
 	longestForATurn = 2 * time.Second
 	// With fewer tries in flight than a store has connections, a retry needs no budget.
 	fewTries = 16
+)
+
+// Waiting for rows that slow tries hold (lingering.go).
+const (
+	// A function of Run lingers once it has taken longer than a queue should keep it. A try that ends within promptTry has met no long queue.
+	lingerAfter, promptTry = flow.MaxQueueTime, 100 * time.Millisecond
+	// Fewer than fewLingering hold too few rows to explain a conflict. Each explains at most waitersPerLingering.
+	fewLingering, waitersPerLingering = 4, 4
+	// The first look is for a holder that was quick after all.
+	firstLook, laterLooks = 20 * time.Millisecond, 320 * time.Millisecond
+	// longestOutwait allows for one slow try after another, at different rows.
+	longestOutwait = 3 * api.Lease
 )
 
 // Ending a call (calls.go, callbacks.go, requests.go).

@@ -51,7 +51,8 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 	}
 }
 
-// countedTry makes a try, and makes it again for as long as it only meets an operator's pause or a slot that has moved.
+// countedTry makes a try, and makes it again for as long as it only meets an operator's pause, a slot that has
+// moved, or rows that lingering tries may hold.
 func (c *Client) countedTry(ctx context.Context, p *plan, retries uint8, avoid protocol.GroupID) (t tried, err error) {
 	for {
 		began := p.sent.turn.began
@@ -65,7 +66,14 @@ func (c *Client) countedTry(ctx context.Context, p *plan, retries uint8, avoid p
 			t.commit, t.conflict, err = c.try(ctx, p, retries, avoid)
 			t.took = time.Since(began)
 		}
-		if err == nil || strayed(err) || !c.outwaitPause(ctx, began, p.ops, err) && !c.redirected(ctx, p, err) {
+		if err == nil || strayed(err) {
+			return t, err
+		}
+		switch {
+		case c.outwaitPause(ctx, began, p.ops, err), c.redirected(ctx, p, err):
+		case c.outwaitLingering(ctx, p, t, err):
+			retries = max(retries, flow.HopelessRetries)
+		default:
 			return t, err
 		}
 	}

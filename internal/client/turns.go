@@ -18,6 +18,8 @@ type Turns struct {
 	inFlight atomic.Int32 // whether or not they had to queue
 	engaged  atomic.Bool  // some service has lately had a conflict
 
+	lingering, outwaiting atomic.Int32 // see lingering.go
+
 	mu         sync.Mutex
 	limit      flow.Contention
 	contended  map[string]bool

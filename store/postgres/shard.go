@@ -127,7 +127,7 @@ func (s *Store) awaitFenceUsers(ctx context.Context) error {
 // Slots implements [shard.Work].
 func (w *work) Slots() shard.Tx {
 	t := &slotTx{SlotTx: sqlwork.SlotTx{SlotStatements: slotStatements, Session: w.Session, Before: w.asTheStore, Outside: w.store.outsideWork}}
-	t.Copier = t
+	t.Copier, t.ReadWide = t, t.readWide
 	return t
 }
 
@@ -144,6 +144,15 @@ func (t *slotTx) Drain(ctx context.Context, slots shard.Range) error {
 
 func (t *slotTx) Read(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error) {
 	return t.Call(ctx, `SELECT key, data::text FROM keelwright_read_slots($1::int, $2::int) WHERE key COLLATE "C" >= $3 OR key IS NULL ORDER BY key COLLATE "C" LIMIT $4`,
+		int(slots.First), int(slots.Last), from, limit)
+}
+
+// readWide finds the last key first, since Read makes the data of every later row before it sorts them. If the function
+// is one that PostgreSQL inlines, neither of the two scans makes data that is not returned.
+func (t *slotTx) readWide(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error) {
+	const rest = `FROM keelwright_read_slots($1::int, $2::int) WHERE (key COLLATE "C" >= $3 OR key IS NULL)`
+	return t.Call(ctx, `SELECT key, data::text `+rest+` AND coalesce(key COLLATE "C" <= (
+		SELECT key `+rest+` ORDER BY key COLLATE "C" OFFSET $4::int - 1 LIMIT 1), true) ORDER BY key COLLATE "C" LIMIT $4::int`,
 		int(slots.First), int(slots.Last), from, limit)
 }
 

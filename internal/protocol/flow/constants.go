@@ -11,6 +11,9 @@ const (
 	// LockTime is P4's five seconds.
 	LockTime = 5 * time.Second
 
+	// Lease is how long a service keeps work that is not prepared; see package steps.
+	Lease = 2700 * time.Millisecond
+
 	// MinVoteTime is left to a transaction that arrives with its vote deadline spent.
 	MinVoteTime = 500 * time.Millisecond
 
@@ -105,7 +108,7 @@ const (
 
 	// Work is taken for hopeless from so many retries on. At most maxExcuses are kept for it, so a hot row that follows
 	// is soon noticed.
-	hopelessRetries, maxExcuses = 2, 32
+	HopelessRetries, maxExcuses = 2, 32
 
 	// One round divides the bound by at most deepestCut, since it may have met a stall.
 	deepestCut = 16

@@ -69,11 +69,11 @@ func (c *Contention) Ended(cuts int, took time.Duration, conflict bool, inFlight
 // Retried takes a retry that has met a conflict. Work that keeps failing while most commits wants a row whose holder is
 // stuck, and no bound would help it. Its first try has been counted by now, so a later one is excused in its place.
 func (c *Contention) Retried(retries uint8) {
-	if retries == hopelessRetries {
+	if retries == HopelessRetries {
 		c.excuses = min(c.excuses+1, maxExcuses)
 	}
 }
 
 // Covers reports whether a try needs room after so many retries. Such hopeless work must not use up the room of the
 // rest.
-func (c *Contention) Covers(retries uint8) bool { return retries < hopelessRetries || c.Max() <= 2 }
+func (c *Contention) Covers(retries uint8) bool { return retries < HopelessRetries || c.Max() <= 2 }

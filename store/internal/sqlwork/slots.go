@@ -194,6 +194,9 @@ type SlotTx struct {
 	Before  func(context.Context, *sql.Conn) (restore func() error, _ error) // as in [ClaimStatements]
 	Outside func(func(Querier) error) error                                  // gives a connection whose reads take no locks
 	Copier  Copier
+
+	// ReadWide, if there is one, is [Copier.Read] at a cost that follows the rows which it returns, and not all the rest.
+	ReadWide func(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error)
 }
 
 // Query runs a statement of the store's own within the work.
@@ -263,8 +266,17 @@ func fitting(rows []shard.Row) (n int) {
 	return n
 }
 
+// Rows has in its cursor how many rows to read next, and then the first one's key. That is a few more than the last page
+// had room for, or each page of wide rows would read hundreds and keep one.
 func (t SlotTx) Rows(ctx context.Context, slots shard.Range, cursor []byte) (_ []shard.Row, next []byte, _ error) {
-	rows, err := t.Copier.Read(ctx, slots, string(cursor), pageRows+1)
+	read, limit := t.Copier.Read, pageRows
+	if len(cursor) >= 2 {
+		limit, cursor = min(max(int(binary.BigEndian.Uint16(cursor)), 1), pageRows), cursor[2:]
+	}
+	if t.ReadWide != nil && limit <= pageRows/2 {
+		read = t.ReadWide
+	}
+	rows, err := read(ctx, slots, string(cursor), limit+1)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -273,8 +285,8 @@ func (t SlotTx) Rows(ctx context.Context, slots shard.Range, cursor []byte) (_ [
 			return nil, nil, keelwright.Decline("the function that reads a slot's rows gave the key %.60q, which is empty, repeated or out of order", row.Key)
 		}
 	}
-	if n := fitting(rows); n < len(rows) {
-		return rows[:n], rows[n].Key, nil
+	if n := min(fitting(rows), limit); n < len(rows) {
+		return rows[:n], append(binary.BigEndian.AppendUint16(nil, uint16(n+n/2+1)), rows[n].Key...), nil
 	}
 	return rows, nil, nil
 }

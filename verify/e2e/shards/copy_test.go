@@ -309,3 +309,24 @@ func TestTheGuidesColumnHasEachKeysSlot(t *testing.T) {
 		})
 	}
 }
+
+// A sequence counts how often the data of a row is made. The function that raises it is called stable, so that
+// PostgreSQL treats it as it would the guide's conversion.
+func TestAMoveOfWideRowsMakesEachOnlyAFewTimes(t *testing.T) {
+	const rows = 40
+	b, source, target := withTheExample(t, `ALTER TABLE accounts ADD notes text; CREATE SEQUENCE made;
+		CREATE FUNCTION counted(data text) RETURNS jsonb LANGUAGE plpgsql STABLE
+			AS 'BEGIN PERFORM nextval(''made''); RETURN to_jsonb(data); END';
+		CREATE OR REPLACE FUNCTION keelwright_read_slots(first int, last int) RETURNS TABLE (key text, data jsonb)
+			LANGUAGE sql STABLE AS $$ SELECT 'account ' || customer, counted((a.*)::text) FROM accounts a
+			WHERE slot_of(customer) BETWEEN first AND last $$`)
+	must(source.Exec(`INSERT INTO accounts SELECT i::text, 0, repeat('x', 140000) FROM generate_series(1, 100000) i
+		WHERE slot_of(i::text) = $1 LIMIT $2`, shard.Slots, rows))
+	check(b.mover().Spread(b.ctx(), 2))
+	var moved, made int
+	check(target.QueryRow(`SELECT count(*) FROM accounts WHERE length(notes) = 140000`).Scan(&moved))
+	check(source.QueryRow(`SELECT last_value FROM made`).Scan(&made))
+	if t.Log(made); moved != rows || made > 10*rows { // a few times what it takes, since a slow page is tried again
+		t.Errorf("%d of %d rows moved, and they were made %d times", moved, rows, made)
+	}
+}
