@@ -176,6 +176,44 @@ func TestALargeEnvelopeHoldsOneMessage(t *testing.T) {
 	}
 }
 
+// A voteCounter takes votes by value.
+type voteCounter struct{ machine }
+
+func (m voteCounter) ReceiveVote(protocol.Time, protocol.Peer, protocol.Vote) {
+	m.hall.heard = append(m.hall.heard, "vote")
+}
+
+func TestVotesThatArePassedByValueAreRationedLikeOtherMessages(t *testing.T) {
+	const envelopes, each = 100, 30
+	votes := func(n int) []byte {
+		var e wire.Encoder
+		for range n {
+			e.Add(protocol.Vote{Prepared: true})
+		}
+		return e.Finish(nil)
+	}
+	h := newHall()
+	h.Attach(voteCounter{machine{hall: h}})
+	c := h.call("yard", 1)
+	h.run(time.Second)
+	for range envelopes {
+		c.Send(c.peers[0], votes(each))
+	}
+	for range 100 {
+		before := len(h.heard)
+		if h.turn(time.Millisecond); len(h.heard)-before > 2*(workPerTurn+each) {
+			t.Fatalf("one turn handled %d votes", len(h.heard)-before)
+		}
+	}
+	if len(h.heard) != envelopes*each || slices.Contains(h.heard, "?") {
+		t.Fatalf("%d of %d votes arrived, or not all by value", len(h.heard), envelopes*each)
+	}
+	c.Send(c.peers[0], votes(1000))
+	if h.run(time.Second); len(h.heard) > envelopes*each+1 || h.Ended().HungUp != 1 {
+		t.Errorf("a large envelope gave %d votes, and the node says %+v", len(h.heard)-envelopes*each, h.Ended())
+	}
+}
+
 func envelopeOf(m protocol.Message) []byte {
 	var e wire.Encoder
 	e.Add(m)

@@ -63,7 +63,7 @@ type Network interface {
 	Behind(now Time, p Peer) time.Duration
 }
 
-// A [Message] is garbage once it has been used. These optional interfaces spare a service that for the three messages of
+// A [Message] is garbage once it has been used. These optional interfaces spare that for the messages of
 // every part. Each method does what Receive or Send would. journal/a-shorter-path.md has the gain.
 type (
 	// A PartReceiver is a [Machine].
@@ -73,6 +73,13 @@ type (
 	}
 	// A VoteSender is a [Network].
 	VoteSender interface{ SendVote(to Peer, m Vote) }
+
+	// A VoteReceiver is a [Machine].
+	VoteReceiver interface {
+		ReceiveVote(now Time, from Peer, m Vote)
+	}
+	// A PrepareSender is a [Network].
+	PrepareSender interface{ SendPrepare(to Peer, m Prepare) }
 )
 
 // Assert stops the process rather than let it go on from a state that should be impossible.

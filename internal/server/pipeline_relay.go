@@ -62,11 +62,11 @@ func (s *shard) passOn() {
 	p.mu.Lock()
 	for _, o := range s.relayed {
 		to := p.shards[transport.Peer(o.to).Shard(len(p.shards))]
-		if len(to.outputs) == 0 { // or else it has been told already
+		if to.outputs.len() == 0 { // or else it has been told already
 			owed |= to.bit
 		}
-		if len(to.outputs) < maxQueuedOutputs {
-			to.outputs = append(to.outputs, o)
+		if to.outputs.len() < maxQueuedOutputs {
+			to.outputs.add(o)
 		}
 	}
 	p.mu.Unlock()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -42,6 +43,12 @@ func (e *echo) Receive(now protocol.Time, from protocol.Peer, m protocol.Message
 	e.net.Send(from, m)
 }
 
+// ReceiveVote answers with a prepare of the same id.
+func (e *echo) ReceiveVote(now protocol.Time, from protocol.Peer, m protocol.Vote) {
+	e.note(now)
+	e.net.(protocol.PrepareSender).SendPrepare(from, protocol.Prepare{ID: m.ID})
+}
+
 func (e *echo) Suspected(now protocol.Time, p protocol.Peer, _ bool) {
 	e.Receive(now, p, protocol.Ping{})
 }
@@ -77,6 +84,7 @@ func (l *testLink) Wake() { l.woken.Store(true) }
 func (l *testLink) Help() { l.Wake() }
 
 func (l *testLink) Send(to protocol.Peer, m protocol.Message)         { l.sent = append(l.sent, output{to, m}) }
+func (l *testLink) SendPrepare(to protocol.Peer, m protocol.Prepare)  { l.Send(to, m) }
 func (l *testLink) RoundTrip(protocol.Peer) time.Duration             { return 0 }
 func (l *testLink) Distance(protocol.Peer) time.Duration              { return 0 }
 func (l *testLink) Behind(protocol.Time, protocol.Peer) time.Duration { return l.behind }
@@ -175,6 +183,32 @@ func TestAPipelineKeepsEachShardsCallsInOrderWhoeverRunsTheMachine(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestVotesAndPreparesKeepTheirPlacesAmongOtherMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, all, e := startPipeline(t)
+		all.settle()
+		release, l := e.occupy(all[1]), all[2] // so that the turns' queues are joined
+		var want []protocol.Message
+		for turn := range uint32(3) {
+			l.Turn(func(now time.Duration) {
+				for n := range turn + 1 {
+					id := protocol.ID{Epoch: protocol.Epoch{Number: 10*turn + n}}
+					l.shard.ReceiveVote(now, l.peer, protocol.Vote{ID: id})
+					want = append(want, protocol.Prepare{ID: id})
+				}
+				l.ping(now)
+				want = append(want, protocol.Ping{})
+			})
+		}
+		release()
+		all.settle()
+		same := func(o output, m protocol.Message) bool { return reflect.DeepEqual(o, output{l.peer, m}) }
+		if !slices.EqualFunc(l.sent, want, same) {
+			t.Errorf("it sent %v, want %v", l.sent, want)
+		}
+	})
 }
 
 // occupy keeps the machine at work on one link's message until the function that it returns is called.
@@ -280,7 +314,7 @@ func TestTheMachineSeesASessionsQueueComeAndGo(t *testing.T) {
 func produce(m protocol.Message) []output {
 	s := new(shard)
 	(&machineNet{shards: []*shard{s}}).Send(1, m)
-	return s.produced
+	return s.produced.items
 }
 
 func TestAMessageThatWaitsForTheLinkDoesNotChangeWithTheMachine(t *testing.T) {

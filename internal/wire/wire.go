@@ -108,6 +108,8 @@ type Decoder struct {
 	// If both of these are set, they are given those messages in place of the function that Decode is given.
 	OnPrepare  func(protocol.Prepare)
 	OnDecision func(protocol.Decision)
+	// If this is set, it is likewise given the votes, but for those of version 5.
+	OnVote func(protocol.Vote)
 
 	c codec
 }
@@ -137,6 +139,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			m        protocol.Message
 			prepare  protocol.Prepare
 			decision protocol.Decision
+			vote     protocol.Vote
 		)
 		tag, rest := c.readTag()
 		switch {
@@ -146,6 +149,8 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			c.decision(&decision)
 		case c.v5:
 			m = c.from5(c.decode(tag))
+		case tag == tagVote && d.OnVote != nil:
+			c.vote(&vote)
 		default:
 			m = c.decode(tag)
 		}
@@ -160,6 +165,8 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			f(m)
 		case tag == tagPrepare:
 			d.OnPrepare(prepare)
+		case tag == tagVote:
+			d.OnVote(vote)
 		default:
 			d.OnDecision(decision)
 		}

@@ -104,7 +104,13 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 			a.onHeard(m)
 		}
 	}
-	t.machine.Receive(now, from, t.p.unnoticed(m))
+	m = t.p.unnoticed(m)
+	vote, isVote := m.(protocol.Vote)
+	if r, ok := t.machine.(protocol.VoteReceiver); ok && isVote { // as its node would
+		r.ReceiveVote(now, from, vote)
+	} else {
+		t.machine.Receive(now, from, m)
+	}
 }
 
 // address is what a pointer prints as, which would differ from one run to the next.

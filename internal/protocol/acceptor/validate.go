@@ -27,8 +27,10 @@ func Hash(m protocol.Submit) Hashed {
 	return Hashed{m, roster, roster.ID(m.ID.Epoch) == m.ID}
 }
 
-// validate checks that a transaction is what its id says, and that its sender may submit it.
-func (co *collector) validate(from *session, m protocol.Submit, certified bool) ([]part, *protocol.Refusal) {
+// validate checks that a transaction is what its id says, and that its sender may submit it. It appends to parts.
+func (co *collector) validate(
+	from *session, m protocol.Submit, certified bool, parts []part,
+) ([]part, *protocol.Refusal) {
 	invalid := func(service, reason string) ([]part, *protocol.Refusal) {
 		return nil, &protocol.Refusal{ID: m.ID, Why: protocol.Why{Cause: protocol.Invalid, Service: service, Reason: reason}}
 	}
@@ -38,9 +40,8 @@ func (co *collector) validate(from *session, m protocol.Submit, certified bool) 
 	if !certified {
 		return invalid("", "the id does not match the transaction")
 	}
-	parts := make([]part, len(m.Ops))
 	for i, op := range m.Ops {
-		parts[i] = part{Op: op, service: co.peers.services[op.Service]}
+		parts = append(parts, part{Op: op, service: co.peers.services[op.Service]})
 		if !from.mayAddress(op.Service) {
 			co.misconduct.Forbidden++
 			return invalid(op.Service, mayNotAddress)
