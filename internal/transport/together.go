@@ -19,6 +19,7 @@ const (
 // together is a Port's choice between the two.
 type together struct {
 	on             atomic.Bool
+	ownedUntil     atomic.Int64
 	events, worked atomic.Int64  // in this window
 	began          time.Duration // of the window; only the first shard uses it
 }
@@ -65,6 +66,8 @@ func (l *Loop) paceTogether(began, now time.Duration, events int, next time.Dura
 	switch {
 	case !on:
 		return next, how
+	case first && int64(now) < t.ownedUntil.Load():
+		return now + ownerPatience, awaitingAlarm
 	case first:
 		return began + interval, sleeping
 	}
@@ -82,4 +85,23 @@ func (t *together) review(now, interval time.Duration) bool {
 		t.began = now
 	}
 	return t.on.Load()
+}
+
+const ownerPatience = 5 * pollInterval
+
+// Poll lets the owner of the first shard poll for them all.
+func (l *Loop) Poll(wanted bool) (wait time.Duration, polled bool) {
+	t, began := &l.endpoint.port.together, l.now()
+	if !wanted || !t.on.Load() {
+		if t.ownedUntil.Swap(0) > int64(began) {
+			l.mu.Lock()
+			l.takeTurns(1, false) // so that it polls or listens for itself again
+		}
+		return 0, false
+	}
+	t.ownedUntil.Store(int64(Never))
+	l.mu.Lock()
+	l.takeTurns(1, false)
+	t.ownedUntil.Store(int64(l.now() + ownerPatience))
+	return 0, true
 }
