@@ -31,14 +31,6 @@ func (s *silence) nextProbe(sentAt time.Duration, rtt *roundTrip) time.Duration 
 	return s.lastProbe + min(backedOff, max(gap, maxProbeGap))
 }
 
-// copies is how many times to send the current probe over a lossy link.
-func (s *silence) copies() int {
-	if s.probes > quickProbes {
-		return 1
-	}
-	return min(1+s.probes/2, maxProbeCopies)
-}
-
 func (s *silence) suspicious(now time.Duration, rtt *roundTrip, enough int) bool {
 	return s.probes >= enough && now-s.since >= max(suspectAfter, 3*rtt.timeout())
 }
