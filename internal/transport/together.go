@@ -51,14 +51,14 @@ func (l *Loop) paceTogether(began, now time.Duration, events int, next time.Dura
 	if !l.pace.maySleep || p.Shards() == 1 {
 		return next, how
 	}
-	t, interval := &p.together, pollInterval+l.pace.stretch
+	t := &p.together
 	on := t.on.Load()
 	if t.events.Add(int64(events)); first || !on { // or else this turn is part of the first shard's
 		t.worked.Add(int64(now - began))
 	}
 	if first {
 		was := on
-		if on = t.review(now, interval); was && !on {
+		if on = t.review(now, pollInterval); was && !on {
 			p.turnOthers(false) // so that each listens for itself again
 		}
 	}
@@ -66,7 +66,7 @@ func (l *Loop) paceTogether(began, now time.Duration, events int, next time.Dura
 	case !on:
 		return next, how
 	case first:
-		return began + interval, sleeping
+		return began + pollInterval, sleeping
 	}
 	// The alarm is only for a first shard that is held up. It is rounded, so that it is seldom set.
 	return (now + 2*togetherWindow).Truncate(togetherWindow), awaitingAlarm
