@@ -129,6 +129,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
+- [resting-hold](resting-hold.md): The hold rests at 3 ms while there is any queue, so that CPU which is saved stays spare.
+- [volleys](volleys.md): Where losses come in runs, a probe is up to eight packets.
 - [crowded-zones](crowded-zones.md): Coalescing across zones, and what a failure costs at peak.
 - [own-machines](own-machines.md): What limits the main job when services have machines and disks of their own.
 - [four-groups](four-groups.md): Whether the rate grows with the number of groups.
