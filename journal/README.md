@@ -8,6 +8,8 @@ Good ones to read first are [participants-as-acceptors](participants-as-acceptor
 
 Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrestarted, *shelving* is spilling, *patience* is a maximum wait, *gathering* of messages is coalescing, and a *spare* is a redundant copy.
 
+[where-the-time-goes](where-the-time-goes.md) divides the main job's time, beside the machine's limit, after each big change.
+
 [The bugs](bugs/README.md) have a folder of their own, with a file for each. [cost-of-correctness](cost-of-correctness.md) adds up what their fixes cost.
 
 ## Closing wrong answers by their class
@@ -142,6 +144,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [several-cores](several-cores.md): An acceptor uses several cores.
 - [swamped](swamped.md): Where a large fleet is short of CPU, its timers slow down, since they were most of the work.
 - [thousands-of-processes](thousands-of-processes.md): Dialers are told when to come back, and the work for each process is spread over its second.
+- [lanes](lanes.md): Where a booking waits at its coordinator, and what shortens that.
 - [an-acceptors-cost](an-acceptors-cost.md): One thread polls and syncs at a light load, and the state machine touches less memory.
 - [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.
 - [splitting-the-coordinator](splitting-the-coordinator.md): The coordinator is seven parts, each with one job.

@@ -43,6 +43,15 @@ def value(app: Process, query: Any) -> Any:
     return got[-1]
 
 
+class Starts(Case):
+    def test_a_pool_takes_no_ordinary_statement_until_an_agent_has_admitted_its_database(self) -> None:
+        with patch("keelwright._agent.START_WAIT", 0.1):
+            lost = Process(self, "/no/such.sock")
+        self.assertRaisesRegex(keelwright.UsageError, "no agent has answered", lost.write_plainly, "unchecked")
+        Process(self).write_plainly("admitted")
+        self.assertEqual(notes(), ["admitted"])
+
+
 class Handles(Case):
     def test_a_thread_joins_through_the_handle(self) -> None:
         threads = self.enterContext(ThreadPoolExecutor())
@@ -68,13 +77,16 @@ class Handles(Case):
             waiting: list[tuple[Handle, asyncio.Future[Any]]] = []
 
             async def load() -> None:
+                found = []
                 for tx, answer in waiting:
                     try:
                         async with app.db.connection(tx) as conn:
                             rows = await (await conn.execute("SELECT note FROM notes")).fetchall()
-                        answer.set_result(rows)
+                        found.append((answer, rows))
                     except keelwright.UsageError as refused:
                         answer.set_exception(refused)
+                for answer, rows in found:  # only now, or the first could commit before the second had read
+                    answer.set_result(rows)
 
             async def book(tx: keelwright.aio.Transaction, note: str) -> None:
                 await app.write(tx, note)
