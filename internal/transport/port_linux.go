@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -72,4 +73,26 @@ func attachSteering(fd, others int, pinned []sessionID) error {
 		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_A},
 	)
 	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}
+
+// readable has bit i set if the i-th shard, other than the first, may have something to read.
+func (p *Port) readable() (set uint32) {
+	var fds [MaxShards]unix.PollFd
+	for i := range p.Shards() {
+		fds[i] = unix.PollFd{Fd: -1, Events: unix.POLLIN} // which the kernel passes over
+		if l := p.loops[i].Load(); i > 0 && l != nil {
+			if fds[i].Fd = int32(l.socket.fd); l.socket.streams.count.Load() > 0 {
+				set |= 1 << i
+			}
+		}
+	}
+	var noWait unix.Timespec
+	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
+		uintptr(unsafe.Pointer(&fds)), uintptr(p.Shards()), uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	for i := range p.Shards() {
+		if fds[i].Revents != 0 || errno != 0 {
+			set |= 1 << i
+		}
+	}
+	return set
 }

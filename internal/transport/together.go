@@ -23,21 +23,33 @@ type together struct {
 	began          time.Duration // of the window; only the first shard uses it
 }
 
-// pollOthers takes a turn for each of the other shards, if this is the first and they are together. With onlyWithNews
-// it is for those that have been given something to send since.
+// pollOthers takes a turn for each of the other shards that has work, if this is the first and they are together. With
+// onlyWithNews it is for those that have been given something to send since.
 func (l *Loop) pollOthers(onlyWithNews bool) {
-	if e := l.endpoint; e.cfg.Listen && e.shard == 0 && e.port.together.on.Load() {
-		e.port.turnOthers(onlyWithNews)
+	e := l.endpoint
+	if !e.cfg.Listen || e.shard != 0 || !e.port.together.on.Load() {
+		return
 	}
+	if onlyWithNews {
+		e.port.turnOthers(func(*Loop) bool { return false })
+		return
+	}
+	// Most shards have nothing at most polls, and one system call finds that out for all of them.
+	readable, now := e.port.readable(), l.now()
+	e.port.turnOthers(func(other *Loop) bool {
+		hasPackets := readable&(1<<other.endpoint.shard) != 0 || other.arrivals.waiting.Load()
+		return hasPackets || !other.turning && other.timerAt <= now
+	})
 }
 
-func (p *Port) turnOthers(onlyWithNews bool) {
+// turnOthers takes a turn for each shard but the first that has news, or is wanted. wanted has its lock.
+func (p *Port) turnOthers(wanted func(*Loop) bool) {
 	for i := 1; i < p.Shards(); i++ {
 		other := p.loops[i].Load()
 		if other == nil {
 			continue // it has yet to start
 		}
-		if other.mu.Lock(); other.news || !onlyWithNews {
+		if other.mu.Lock(); other.news || wanted(other) {
 			other.takeTurns(1, false)
 		} else {
 			other.mu.Unlock()
@@ -59,7 +71,7 @@ func (l *Loop) paceTogether(began, now time.Duration, events int, next time.Dura
 	if first {
 		was := on
 		if on = t.review(now, pollInterval); was && !on {
-			p.turnOthers(false) // so that each listens for itself again
+			p.turnOthers(func(*Loop) bool { return true }) // so that each listens for itself again
 		}
 	}
 	switch {
