@@ -8,7 +8,7 @@ import (
 )
 
 // These take turns within a run, by the clock. SLICES has the variants, as in -/SPIN/SPIN+BG.
-var Lanes, LaneVotes, Spin, Background, OwnPoll, OwnHold, Old atomic.Bool
+var Every, Lanes, LaneVotes, Spin, Background, OwnPoll, OwnHold, Old atomic.Bool
 
 const slice = 600 * time.Millisecond
 
@@ -21,6 +21,7 @@ func init() {
 		Background.Store(has("BG"))
 		OwnPoll.Store(has("POLL") || has("POLLHOLD"))
 		OwnHold.Store(has("POLLHOLD"))
+		Every.Store(has("EVERY"))
 		Old.Store(has("OLD"))
 	}
 	apply("")
