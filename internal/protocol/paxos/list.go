@@ -54,7 +54,7 @@ func SafeList(promises []ClosingPromise, size int, doubtful bool) protocol.List 
 		commitBy, abortBy protocol.Members // who reports each in that ballot
 		presumed          bool
 	}
-	values := make(map[protocol.Digest]value, len(promises[0].List.Committed))
+	values := newTable[value](len(promises[0].List.Committed) + len(promises[0].Contested))
 	list.Doubtful = doubtful && latest.IsZero()
 	var haveLatest protocol.Members
 	for _, p := range promises {
@@ -62,16 +62,18 @@ func SafeList(promises []ClosingPromise, size int, doubtful bool) protocol.List 
 			haveLatest.Add(p.From)
 			list.Doubtful = list.Doubtful || p.List.Doubtful
 			for _, d := range p.List.Aborted {
-				values[d] = value{ballot: latest, commitBy: values[d].commitBy}
+				v := values.add(d)
+				*v = value{ballot: latest, commitBy: v.commitBy}
 			}
 			for _, d := range p.List.Committed {
-				values[d] = value{ballot: latest, commitBy: values[d].commitBy | 1<<p.From}
+				v := values.add(d)
+				*v = value{ballot: latest, commitBy: v.commitBy | 1<<p.From}
 			}
 		}
 	}
 	for _, p := range promises {
 		for _, c := range p.Contested {
-			v := values[c.Digest]
+			v := values.get(c.Digest)
 			if protocol.Higher(latest, v.ballot).Less(c.Ballot) {
 				v = value{ballot: c.Ballot, presumed: c.Presumed}
 			}
@@ -83,11 +85,11 @@ func SafeList(promises []ClosingPromise, size int, doubtful bool) protocol.List 
 			default:
 				v.abortBy.Add(p.From)
 			}
-			values[c.Digest] = v
+			*values.add(c.Digest) = v
 		}
 	}
-	list.Committed = make([]protocol.Digest, 0, len(values))
-	for d, v := range values {
+	list.Committed = make([]protocol.Digest, 0, len(values.items))
+	for d, v := range values.all {
 		if !latest.IsZero() && v.ballot == latest {
 			v.abortBy = haveLatest &^ v.commitBy
 		}
@@ -97,12 +99,15 @@ func SafeList(promises []ClosingPromise, size int, doubtful bool) protocol.List 
 			list.Aborted = append(list.Aborted, d)
 		}
 	}
-	slices.SortFunc(list.Aborted, protocol.Digest.Compare)
-	slices.SortFunc(list.Committed, protocol.Digest.Compare)
+	list.Aborted, list.Committed = sorted(list.Aborted), sorted(list.Committed)
 	return list
 }
 
+// union takes an a that is sorted, and has no name twice.
 func union(a, b []string) []string {
+	if slices.Equal(a, b) { // as most members' are
+		return a
+	}
 	all := slices.Concat(a, b)
 	slices.Sort(all)
 	return slices.Compact(all)
