@@ -94,7 +94,7 @@ func (l *listener) putOff(now time.Duration, to netip.AddrPort, id sessionID, c 
 
 // wait takes the listener's word on when to repeat a hello. The handshake has yet to begin there, so it does not time out.
 func (x *exchange) wait(now time.Duration, body []byte) bool {
-	if x.expects != kindReply || x.pieces != nil || len(body) < cookieSize+2 || cookie(body) != x.cookie {
+	if noCrowd || x.expects != kindReply || x.pieces != nil || len(body) < cookieSize+2 || cookie(body) != x.cookie {
 		return false
 	}
 	x.calledAt = now + min(time.Duration(binary.BigEndian.Uint16(body[cookieSize:]))*time.Millisecond, maxRecallWait)

@@ -9,7 +9,7 @@ import "time"
 // lingers follows a cookie, and reports whether the handshake is to wait for a later one.
 func (d *dial) lingers(now time.Duration) bool {
 	x := d.attempt
-	if !d.mayLinger || d.e.listener != nil || !d.e.crowdedAndServed() {
+	if noLinger || !d.mayLinger || d.e.listener != nil || !d.e.crowdedAndServed() {
 		return false
 	}
 	if x.turnAt == 0 {

@@ -11,7 +11,7 @@ type ownStalls struct {
 	repeatedUntil time.Duration // a stall that ends before then is not a pause
 }
 
-func (o *ownStalls) stalled(now time.Duration) bool { return now-stallAfter >= o.flushDue }
+func (o *ownStalls) stalled(now time.Duration) bool { return !noStall && now-stallAfter >= o.flushDue }
 
 // resumedAt is when the last pause ended. It need not wait for a Flush, since the packets that
 // arrived during a pause are handled before the next one.

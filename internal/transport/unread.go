@@ -32,7 +32,7 @@ func (u *unread) note(waited time.Duration) {
 // endTurn takes the wait that all of a busy turn's packets had in common. A quiet turn has emptied the socket.
 func (u *unread) endTurn(now time.Duration) {
 	switch {
-	case u.packets >= batchPackets/2 && u.least >= leastBehind:
+	case !noUnread && u.packets >= batchPackets/2 && u.least >= leastBehind:
 		u.behind = min(u.least, maxPatience)
 		u.until = now + u.behind
 	case u.packets > 0, now >= u.until:
@@ -69,7 +69,7 @@ func (e *Endpoint) Probing(p Peer) bool {
 // Spaced puts off a service's next timer by half of the queue at most of its acceptors. Whatever the timer sent
 // any sooner would only join their queues, and on a shared machine its wake-up would take CPU from them.
 func (e *Endpoint) Spaced(now, next time.Duration) time.Duration {
-	if next <= now || e.listener != nil || len(e.timers) == 0 || !e.timers[0].thrifty {
+	if noSpacing || next <= now || e.listener != nil || len(e.timers) == 0 || !e.timers[0].thrifty {
 		return next
 	}
 	lags := make([]time.Duration, 0, 8)

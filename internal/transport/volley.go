@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/keelwright/keelwright/internal/knob"
+
 // Where packets are lost in runs, a probe of one or two is likely to fall into the run that took the message, and each
 // further probe waits for a longer timer. So a session measures the runs, and its first probes are volleys of enough
 // packets to outlast most of them. journal/volleys.md has the measurements.
@@ -19,7 +21,9 @@ func (m *runMeter) observe(counter, largest uint64) {
 }
 
 // volley is 1 where losses come one at a time.
-func (m *runMeter) volley() int { return min(1+int(volleyPerExcess*m.excess), maxVolley) }
+func (m *runMeter) volley() int {
+	return min(1+int(volleyPerExcess*m.excess), knob.PROBES.Int(maxVolley))
+}
 
 // probeCopies is how many times to send the current probe. It takes the path to be alike in both directions.
 func (s *session) probeCopies() int {
