@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/keelwright/keelwright/internal/knob"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/transport/alarm"
@@ -32,7 +33,7 @@ type loadMeter struct {
 // busy takes the time for which the machine has worked, in all.
 func (m *loadMeter) busy(now, worked time.Duration) bool {
 	if window := now - m.began; window >= loadWindow {
-		m.wasBusy = worked-m.worked >= window*busyPercent/100
+		m.wasBusy = worked-m.worked >= window*time.Duration(knob.MBUSY.Int(busyPercent))/100
 		m.began, m.worked = now, worked
 	}
 	return m.wasBusy && alarm.CanSleep && m.threads >= leastThreadsToPoll

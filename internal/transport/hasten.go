@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/keelwright/keelwright/internal/knob"
+
 import "time"
 
 // A transaction waits for its prepares side by side, so only the longest hold matters. It waits for its steps one after
@@ -27,6 +29,7 @@ func (h *hastening) hold(interval time.Duration) time.Duration {
 	switch n := h.waiting; {
 	case n == 0:
 		return interval
+	case knob.NOHASTEN.On():
 	case n*(n+1)/2*h.gap > interval*interval/hastenedBreakEven:
 		return 0
 	}

@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/keelwright/keelwright/internal/knob"
+
 // A copy that leaves right behind its original beats only losses that come one at a time. So the receiver counts how often
 // such a copy brings something new, and says when that is far less often than it loses packets. The sender then sends
 // only enough of them to keep the count going. journal/copies.md has the measurements.
@@ -17,7 +19,7 @@ func (m *rescueMeter) observe(rescued bool, loss float64) {
 	m.shortfall = min(max(m.shortfall, -rescuesInDoubt), rescuesInDoubt*3/2)
 }
 
-func (m *rescueMeter) inVain() bool { return m.shortfall > rescuesInDoubt }
+func (m *rescueMeter) inVain() bool { return m.shortfall > rescuesInDoubt && !knob.NOVAIN.On() }
 
 // mayCopyAlone reports whether the copies that are due may have a packet of their own. A long link
 // spaces its copies out, and a resend there costs too much to go without.

@@ -36,7 +36,7 @@ func (s *silence) copies() int {
 	if s.probes > quickProbes {
 		return 1
 	}
-	return min(1+s.probes/2, maxProbeCopies)
+	return min(1+s.probes/2, 4)
 }
 
 func (s *silence) suspicious(now time.Duration, rtt *roundTrip, enough int) bool {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/keelwright/keelwright/internal/knob"
 	"slices"
 	"time"
 )
@@ -116,7 +117,7 @@ func longestInterval(accounts int) time.Duration {
 func (s *session) lazyHold(routine bool, interval time.Duration) time.Duration {
 	switch {
 	case !s.swamped():
-		return max(min(interval*lazyIntervals, maxLazyHold), interval)
+		return max(min(interval*lazyIntervals, knob.LAZYHOLD.Micros(maxLazyHold)), interval)
 	case routine:
 		return keepalive
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"github.com/keelwright/keelwright/internal/knob"
 	"sync/atomic"
 	"time"
 )
@@ -78,7 +79,7 @@ func (t *together) review(now, interval time.Duration) bool {
 	if window >= togetherWindow {
 		percent := 100 * time.Duration(t.worked.Swap(0)) / window
 		worthPolling := time.Duration(t.events.Swap(0))*interval >= window
-		t.on.Store(worthPolling && (percent < togetherBelow || percent < apartAbove && t.on.Load()))
+		t.on.Store(!knob.APART.On() && worthPolling && (percent < togetherBelow || percent < apartAbove && t.on.Load()))
 		t.began = now
 	}
 	return t.on.Load()
