@@ -66,6 +66,11 @@ func (s *HotSet) AddBoxed(x any) {
 	}
 }
 
+// HotMap adds what is read for a map's length.
+func HotMap[K comparable, V any](s *HotSet, m map[K]V) {
+	s.add(*(*unsafe.Pointer)(unsafe.Pointer(&m)), 1)
+}
+
 // HotText adds the start of a string.
 func HotText(s *HotSet, text string) { s.add(unsafe.Pointer(unsafe.StringData(text)), 1) }
 

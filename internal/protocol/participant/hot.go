@@ -13,7 +13,10 @@ func (p *Participant) ListHot(s *spare.HotSet) {
 	spare.Hot(s, &p.window)
 	spare.Hot(s, &p.schedule)
 	spare.Hot(s, p.claim)
-	spare.Hot(s, p.sharing)
+	if spare.Hot(s, p.sharing); p.sharing != nil {
+		spare.HotMap(s, p.sharing.doubts)
+		spare.HotMap(s, p.sharing.watch.lacked)
+	}
 	positions, first := p.schedule.Order()
 	spare.HotStart(s, p.schedule.Scheduled())
 	spare.HotStart(s, positions)
