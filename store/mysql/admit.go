@@ -53,7 +53,7 @@ func (w *work) refuseUnread() error {
 	switch {
 	case w.isolation != "":
 		return errSharedLock
-	case w.asStatements:
+	case w.session.asStatements:
 		return errUnreadAsStatements
 	case !w.store.runsUnread.Swap(true):
 		slog.Warn("a step may run code that is built as it runs, or that the service's user may not see. " +

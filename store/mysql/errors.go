@@ -9,6 +9,7 @@ import (
 // Server error numbers.
 const (
 	recordChanged    = 1020
+	badNull          = 1048
 	unknownDatabase  = 1049
 	unknownColumn    = 1054
 	duplicateKey     = 1062
@@ -30,6 +31,7 @@ const (
 	duplicateXID     = 1440 // XAER_DUPID
 	autoIncrement    = 1467
 	signalled        = 1644
+	outOfRange       = 1690
 	statementTimeout = 1969 // in MariaDB
 	queryTimeout     = 3024 // in MySQL
 	lockNowait       = 3572

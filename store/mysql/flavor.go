@@ -20,6 +20,7 @@ type flavor struct {
 	hasCompounds   bool
 	misordersNames bool // see greatestFormatID
 	freesShared    bool // see errUnread
+	hasShortPath   bool // see short.go
 	// join makes one text of some statements. The session is given if its settings are the application's.
 	join func(statements []string, in *session) string
 	// fail returns a statement that fails if a condition holds, with the error whose number is failure.

@@ -13,6 +13,7 @@ var mySQL = &flavor{
 	series: "8.4",
 
 	misordersNames: true,
+	hasShortPath:   true,
 	join:           joinForMySQL,
 	fail: func(condition string) step {
 		return step{text: `SELECT (SELECT 1 UNION ALL SELECT 2) FROM DUAL WHERE ` + condition, columns: []any{}, each: func() {}}
@@ -38,7 +39,7 @@ var mySQL = &flavor{
 	everySession: `transaction_isolation = 'READ-COMMITTED'`,
 	ownSession:   `sql_safe_updates = 0, sql_big_selects = 1, sql_select_limit = ` + noRowLimit + `, max_execution_time = 0, transaction_read_only = 0`,
 	// The server has no limit that is only for an idle transaction.
-	enter: []step{do(fmt.Sprintf(`SET wait_timeout = %.0f`, sqlstore.IdleLimit.Seconds()))},
+	enter: []step{do(`SET wait_timeout = ` + idleSeconds)},
 	leave: []step{do(`SET wait_timeout = DEFAULT, ` + partSession)},
 
 	isolation:    "transaction_isolation",
@@ -84,6 +85,8 @@ var mySQL = &flavor{
 		WHERE table_schema = DATABASE() AND table_name IN ` + stampedTables + ` ORDER BY table_name`,
 	require: requireOfMySQL,
 }
+
+var idleSeconds = fmt.Sprintf("%.0f", sqlstore.IdleLimit.Seconds())
 
 // hasMet is whether the session has met an error.
 func hasMet(number int) string {

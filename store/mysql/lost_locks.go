@@ -6,6 +6,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,11 +23,18 @@ const serverLife = `UUID_SHORT() >> 24`
 
 var errLostLocks = fmt.Errorf("%w: the server has restarted or failed over, and a part that has lost its row locks is still held", keelwright.ErrConflict)
 
-// noteLocks returns the statement that writes that row. Its key is no part's, but is pruned with this one's. The locker is
-// the global part of the work's name, or else from [Store.lockerOf].
-func (t *transaction) noteLocks(part keelwright.Part, locker string) string {
+// locksKey is the key of that row. It is no part's, but is pruned with this one's.
+func locksKey(part keelwright.Part) []byte {
 	service := sha256.Sum256([]byte(part.Service))
-	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (X'%x00%x', '%s %d')`, part.Tx[:], service, locker, t.session.life)
+	return slices.Concat(part.Tx[:], []byte{0}, service[:])
+}
+
+const insertWork = `INSERT INTO keelwright_work (part, xid) VALUES `
+
+// locksRow follows insertWork, and takes SQL for that key. The locker is the global part of the work's name, or else
+// from [Store.lockerOf].
+func (t *transaction) locksRow(key, locker string) string {
+	return fmt.Sprintf(`(%s, '%s %d')`, key, locker, t.session.life)
 }
 
 // lockerOf stands for the name of a handler's transaction, which is too long for that row.

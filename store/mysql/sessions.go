@@ -59,6 +59,7 @@ type session struct {
 	life         uint64 // see serverLife; 0 until it has been read
 	isolation    string // the level that was chosen for the session, if any
 	serversLevel string // the server's default, when it was last read
+	asStatements bool   // likewise; see logsStatements
 	limits       string // assignments that give it its first limits on rows
 	settings     string // its first settingsDigest
 	expected     traces // if only the store has left any

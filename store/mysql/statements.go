@@ -30,13 +30,15 @@ func quoteName(parts ...string) string {
 // retire closes a connection instead of returning it to its pool.
 func retire(conn *sql.Conn) { _ = conn.Raw(func(any) error { return driver.ErrBadConn }) }
 
+func literal(value []byte) string { return fmt.Sprintf("X'%x'", value) }
+
 // keys returns the parts' keys as the operand of IN.
 func keys(parts []keelwright.Part) string { return list(parts, sqlstore.Key) }
 
 func list(parts []keelwright.Part, value func(keelwright.Part) []byte) string {
 	literals := make([]string, len(parts))
 	for i, part := range parts {
-		literals[i] = fmt.Sprintf("X'%x'", value(part))
+		literals[i] = literal(value(part))
 	}
 	return "(" + strings.Join(literals, ",") + ")"
 }

@@ -56,10 +56,11 @@ func (f *flavor) variablesDigest() string {
 	return `(SELECT BIT_XOR(CAST(CONV(LEFT(SHA2(CONCAT(variable_name, '=', variable_value), 256), 15), 16, 10) AS UNSIGNED)) FROM ` + f.userVariables + `)`
 }
 
-// trace comes before a session's first transaction.
-func (t *transaction) trace(ctx context.Context) error {
+// trace comes before a session's first transaction, and after a batch that has run only in part. Other steps may go first.
+func (t *transaction) trace(ctx context.Context, first ...step) error {
 	var found traces
-	err := t.run(ctx, ask(`SELECT `+serverLife+`, `+t.store.flavor.variablesDigest(), &t.session.life, &found.variables), found.counters())
+	state := ask(`SELECT `+serverLife+`, `+t.store.flavor.variablesDigest(), &t.session.life, &found.variables)
+	err := t.run(ctx, append(first, state, found.counters())...)
 	t.session.expected, t.session.isTraced = found, true
 	return err
 }

@@ -87,6 +87,7 @@ func (w *work) awaitTurn(statement string) error {
 	if w.kind = kindOf(statement); !w.store.turns.begin(w.kind) {
 		return nil
 	}
+	w.hasTurn = true
 	ctx, cancel := w.store.watch.Bound(context.Background())
 	defer cancel()
 	return w.store.awaitLock(ctx, w.conn, w.store.turnLock(), turnWait)
