@@ -67,3 +67,7 @@ In small runs with PostgreSQL, the median of the longest time to settle rose fro
 
 **The databases' features together.** It found [mix-1](bugs/mix-1-an-unguarded-table-stopped-the-relay.md), [mix-2](bugs/mix-2-keys-failed-serializable-work.md) and [mix-4](bugs/mix-4-the-look-for-guards-has-a-price.md), which came from these changes, and the older [mix-3](bugs/mix-3-a-repeated-deletion-stopped-a-move.md).
 No handler ran twice for 12,612 replayed tickets, and 4,261 mostly SERIALIZABLE commits had no write skew. It left out failovers to a standby.
+
+## After the last fix
+
+The recorded runs were repeated at `8356ba31`, on 26 cores with new seeds. All eight held, with 283,422 calls, 202,906 commits and 90 rounds of faults. The longest lock after healing was 0.5 s, and each run's checker caught its 18 doctored records.

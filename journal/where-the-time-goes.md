@@ -83,3 +83,16 @@ The machine was 23% idle. The slowest 1% had 5.4 parts. Half of them began in 19
 **Pushed further.** `peak` fails 26% of its bookings at 100,000 a second and 55% at 150,000, with the coordinator's state machine [the limit](lanes.md) at its top rate.
 We also ran `harborline` for 5 s with six acceptors, with loss in bursts, at 60,000 a second and in steps, four times for each build. The host took 5 to 48% of the CPU in 31 of the 32 runs, so they compare nothing.
 No promise broke in any. The one quiet run was of the new build with six acceptors, and had a p99 of 57 ms. At best, 29% failed at 60,000 a second, and 35% in steps.
+
+A quieter host gave these later, in runs of 10 s. Each cell is the p99 in ms, with the percentage that the host took. No booking failed in them. In the warm-up it took 10 to 14%, and six acceptors failed 33% in the old build and 6% in the new.
+
+| load | build | pair 1 | pair 2 | pair 3 |
+| --- | --- | --- | --- | --- |
+| six acceptors | `3970b333` | 31.3 (2.5) | 28.5 (0.2) | 21.2 (0.1) |
+| | `8356ba31` | 104 (3.9) | 23.1 (0.1) | 21.2 (0.1) |
+| loss in bursts of four | `3970b333` | 30.0 (2.5) | 26.2 (0.3) | 24.9 (0.1) |
+| | `8356ba31` | 21.8 (2.4) | 17.1 (0.2) | 16.3 (0.2) |
+| `databases` at 10,000 a second | `3970b333` | 99.0 (3.1) | 695 (0.2) | 88.9 (0.1) |
+| | `8356ba31` | 45.1 (0.3) | 38.8 (0.1) | 38.5 (0.1) |
+
+Bursts and `databases` have clearly gained. Six acceptors have not, and take 2 to 4% more CPU.
