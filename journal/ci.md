@@ -60,6 +60,7 @@ Jobs without deadlines now go first. The others get at least two cores each, and
 | --- | --: | --: | --- |
 | `b2ac04dc` | 36 | 22,933 | Other work kept the machine busy. No test missed a deadline. Three jobs failed: two planted bugs had been hidden, a page was missing, and we had trimmed the build cache under one. |
 | `f3ff2e72` | 25 | 21,161 | One test failed, beside some other work. It copied a running store while its log renamed a file, and the half-made copy failed every later try. It now begins again. |
+| `8356ba31` | 21.6 | 22,087 | All 406 jobs passed. |
 
 ## Left to try
 
