@@ -4,13 +4,23 @@ Each entry records one design decision: the problem, the options with their figu
 It names the commit of each option that was committed, so `git show` finds the losers too. Any other option was only argued, or was a throwaway trial, and the entry says so.
 
 An entry is true of when it was written, and uses the names of that time. For how things are now, see [the documents](../docs/README.md) and [the results](../docs/results.md).
-Good ones to read first are [participants-as-acceptors](participants-as-acceptors.md) and [wake-ups](wake-ups.md).
 
 Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrestarted, *shelving* is spilling, *patience* is a maximum wait, *gathering* of messages is coalescing, and a *spare* is a redundant copy.
 
 [where-the-time-goes](where-the-time-goes.md) divides the main job's time, beside the machine's limit, after each big change.
 
 [The bugs](bugs/README.md) have a folder of their own, with a file for each. [cost-of-correctness](cost-of-correctness.md) adds up what their fixes cost.
+
+## The twenty decisions that matter most
+
+| about | read, in this order |
+| --- | --- |
+| how a transaction is decided | [vote-paths](vote-paths.md), [epochs](epochs.md), [refusals](refusals.md), [groups](groups.md) |
+| why a bad disk changes no answer | [participants-as-acceptors](participants-as-acceptors.md), [even-groups](even-groups.md), [vouching](vouching.md), [checking-a-store](checking-a-store.md) |
+| where the time goes | [wake-ups](wake-ups.md), [loss-recovery](loss-recovery.md), [gathering](gathering.md), [link-shards](link-shards.md) |
+| why one failure stays one | [overload](overload.md), [a-failing-store](a-failing-store.md) |
+| how applications take part | [steps](steps.md), [joined-calls](joined-calls.md), [sql-stores](sql-stores.md), [reservations](reservations.md) |
+| why we believe it | [model-check](model-check.md), [simulator](simulator.md) |
 
 ## Closing wrong answers by their class
 
@@ -135,6 +145,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [a-services-short-path](a-services-short-path.md): Prepares and their sync back to back, through the one participant; cheaper steps and epochs.
 - [a-warm-start](a-warm-start.md): What a cold pointer costs, and fetching a service's busiest memory all at once.
 - [the-slowest-bookings](the-slowest-bookings.md): Which bookings make the p99, and what shortens their wait.
+- [stalls](stalls.md): The tail comes from the coordinator's state machine and its collections, on a machine with no CPU to spare.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.

@@ -83,4 +83,7 @@ The table of roll backs lacked the authority's file, and nothing told an operato
 ## After this review
 
 - **The audit's pause is weaker for odd groups,** as the promise now is (`bfae7e87`). With a minority down it demands only that work goes on. Somebody else read that, and found it no wider than the rule: even groups must still hold.
-- No second reader has seen the other tests that changed after `3b1b14bd`. They include a control in `internal/scope/function_test.go`, Python's WSGI application, and the set-up of two ledger tests in `cmd/keelwright`.
+- **The other tests that changed between `3b1b14bd` and `832a2110`** were read later, by somebody who wrote none of them. None is looser than its rule.
+  - `TestAPauseOutlivesAServiceAndAnAcceptor` became two tests. The one for an odd group demands the refusal, and the other runs the old story under an even group's quorum. Two planted bugs went with the services' counts, and `pause-trusts-a-majority` took their place.
+  - The control in `internal/scope/function_test.go` no longer lets a kept context be marked as a new request, and a new test demands that refusal.
+  - Python's WSGI application starts to serve in the background, and two ledger tests in `cmd/keelwright` start with no entry. That is only set-up.
