@@ -193,6 +193,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [widening-a-counter](widening-a-counter.md): How an abort knows that a change of type left its count alone.
 - [claimed-rows](claimed-rows.md): How others are kept from changing a claimed row, or referring to it.
 - [postgres-thin-path](postgres-thin-path.md): Plain parts skip three guards, and the session's own counts catch a migration.
+- [postgres-through-a-pooler](postgres-through-a-pooler.md): Each transaction makes its own settings, and shows which server it is on.
 - [postgres-tickets](postgres-tickets.md): A ticket goes with its work's opening, and keeps its flush.
 - [postgres-isolation](postgres-isolation.md): REPEATABLE READ and SERIALIZABLE in joined work.
 - [postgres-accounting](postgres-accounting.md): Where a PostgreSQL booking's CPU goes, and what failed to lower it.

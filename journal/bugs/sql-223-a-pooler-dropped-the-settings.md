@@ -5,9 +5,9 @@ A handler's `COMMIT` went through, although the vote was no, and its error said 
 
 **Cause.** The guard, the limit on idleness and `synchronous_commit` are all sent on connecting, and nothing checked that they had arrived.
 
-**Fix.** `Open` fails unless the server says that they came from the client (`store/postgres/setup.go`). So the watcher of locks never runs through PgBouncer either.
+**Fix.** `Open` fails unless the server says that they came from the client (`store/postgres/setup.go`). The store has since learnt to [make them in each transaction](../postgres-through-a-pooler.md), and does so wherever the process id shows a pooler.
 
-**Test.** `TestAPoolerThatDropsTheStoresSettingsIsRefused` (`store/postgres`).
+**Test.** `TestAPoolerThatDropsTheStoresSettingsLetsNoHandlerCommit` (`store/postgres`).
 
 **Cost.** One query in `Open`.
 

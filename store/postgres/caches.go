@@ -40,8 +40,9 @@ const (
 
 // caches is what the store knows of those of one session. Only whoever has the connection may use it.
 type caches struct {
-	filled  time.Time // the session has loaded nothing since
-	counted bool      // its last use has ended, and filled allows for that
+	filled   time.Time // the session has loaded nothing since
+	isShared bool      // it is a pooler's, and nothing is known of it
+	counted  bool      // its last use has ended, and filled allows for that
 
 	first  string       // the counts as the present use began, or ""
 	writes atomic.Int32 // to the connection, in the present use; the driver may write as it closes one
@@ -83,7 +84,7 @@ func beginUse(conn *pgx.Conn) *caches {
 	if !c.counted {
 		c.filled = time.Now()
 	}
-	c.counted, c.first = false, ""
+	c.counted, c.first, c.isShared = false, "", isThroughPooler(conn)
 	c.writes.Store(0)
 	return c
 }
@@ -91,7 +92,7 @@ func beginUse(conn *pgx.Conn) *caches {
 // opened takes the counts that a transaction's opening gave, and the number of round trips that came before that. In
 // those the driver has had the server parse statements, which may have loaded code uncounted.
 func (c *caches) opened(counts string, tripsAhead int32) {
-	if tripsAhead <= 0 {
+	if tripsAhead <= 0 && !c.isShared {
 		c.first = counts
 	}
 }

@@ -147,7 +147,7 @@ func (s *Store) codeFor(session *caches) *code {
 	known := s.codes.latest.Load()
 	if known == nil {
 		s.beginReading()
-	} else if !session.filled.Before(known.judged) {
+	} else if !session.filled.Before(known.judged) && !session.isShared {
 		if s.codes.missed.Add(1); s.codes.needsJudging(known) {
 			s.beginReading()
 		}

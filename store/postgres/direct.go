@@ -54,7 +54,7 @@ func (d direct) send(ctx context.Context, s script) ([]string, error) {
 	all, pipeline := plansOf(d.Conn), d.PgConn().StartPipeline(ctx)
 	var preparing []*plan
 	var args [][]byte
-	for _, statement := range s {
+	for _, statement := range withEntries(d.Conn, s) {
 		args = args[:0]
 		for _, arg := range statement.args {
 			args = append(args, []byte(arg))

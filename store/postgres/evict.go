@@ -45,7 +45,11 @@ func noteSession(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-func sessionOf(conn *pgx.Conn) session { return conn.PgConn().CustomData()[sessionKey].(session) }
+// sessionOf names none for a connection that leads through a pooler.
+func sessionOf(conn *pgx.Conn) session {
+	s, _ := conn.PgConn().CustomData()[sessionKey].(session)
+	return s
+}
 
 // Evict implements [keelwright.Evictor] by having the server end the handler's session.
 func (s *Store) Evict(part keelwright.Part) bool { return s.handlers.Evict(part) }

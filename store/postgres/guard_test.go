@@ -18,7 +18,10 @@ const change = `INSERT INTO counts VALUES ('stray', 1)`
 
 // Each handler makes a change and then runs its calls, ignoring their errors, as a careless one would.
 func TestAHandlerCannotKeepAChangeByEndingItsTransaction(t *testing.T) {
-	dialect := dialect.Apart(t)
+	aHandlerCannotKeepAChange(t, dialect.Apart(t), func(err error) bool { return errors.Is(err, postgres.ErrEnded) })
+}
+
+func aHandlerCannotKeepAChange(t *testing.T, dialect *sqltest.Dialect, isRefusal func(error) bool) {
 	for _, calls := range [][]string{
 		{"COMMIT"},
 		{"BEGIN", change, "COMMIT"},
@@ -63,7 +66,7 @@ func TestAHandlerCannotKeepAChangeByEndingItsTransaction(t *testing.T) {
 				if db.Number(`SELECT count(*) FROM pg_prepared_xacts`) != before || db.Number(`SELECT count(*) FROM keelwright_fence`) != 0 {
 					t.Error("the part is held or fenced")
 				}
-				if !errors.Is(err, postgres.ErrEnded) {
+				if !isRefusal(err) {
 					t.Errorf("Prepare = %v", err)
 				}
 			})

@@ -46,8 +46,8 @@ const readEnd = `pg_catalog.current_setting('synchronous_standby_names'), pg_cat
 
 // rollBack ends any open transaction on one of the store's own connections, and resets its session.
 // It cannot touch a transaction that was prepared.
-func rollBack(ctx context.Context, l link, session *caches) error {
-	row, err := l.send(ctx, append(scriptOf(`ROLLBACK`), resetSession...))
+func (s *Store) rollBack(ctx context.Context, l link, session *caches) error {
+	row, err := l.send(ctx, append(scriptOf(`ROLLBACK`), s.reset...))
 	if err == nil {
 		session.endUse(row[len(row)-1])
 	}
@@ -56,7 +56,10 @@ func rollBack(ctx context.Context, l link, session *caches) error {
 
 // A pooled connection is in the hands of database/sql, which gives it back to the pool as soon as the driver calls it bad.
 // So it is touched only through withPgx, which fails from then on.
-type pooled struct{ conn *sql.Conn }
+type pooled struct {
+	conn  *sql.Conn
+	reset script
+}
 
 func withPgx(conn *sql.Conn, use func(*pgx.Conn) error) error {
 	return conn.Raw(func(raw any) error { return use(raw.(*stdlib.Conn).Conn()) })
@@ -103,7 +106,7 @@ func (p pooled) notified() (was bool) {
 	return was
 }
 
-func (pooled) tidy() script { return resetSession }
+func (p pooled) tidy() script { return p.reset }
 
 func (p pooled) release(broken bool) {
 	if broken {

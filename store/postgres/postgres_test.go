@@ -139,7 +139,7 @@ func TestWrongSetUpIsReportedWithTheFix(t *testing.T) {
 }
 
 // A pooler that is told to ignore the store's settings hands out sessions without them, and in transaction mode shares those too.
-func TestAPoolerThatDropsTheStoresSettingsIsRefused(t *testing.T) {
+func TestAPoolerThatDropsTheStoresSettingsLetsNoHandlerCommit(t *testing.T) {
 	db := dialect.Database(t)
 	config, err := pgx.ParseConfig(db.DSN)
 	sqltest.Check(t, err)
@@ -147,16 +147,13 @@ func TestAPoolerThatDropsTheStoresSettingsIsRefused(t *testing.T) {
 		"ignore_startup_parameters = synchronous_commit, client_min_messages, idle_in_transaction_session_timeout, enable_seqscan, jit, "+
 			"default_transaction_isolation, default_transaction_read_only, lock_timeout, keelwright.stage")
 	sqltest.Check(t, err)
-	defer pooler.Close()
-	store, err := postgres.Open(t.Context(), pooler.DSN(), func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+	t.Cleanup(func() { sqltest.Check(t, pooler.Close()) })
+	store := open(t, pooler.DSN(), func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
 		_, err := tx.Exec(ctx, change+`; COMMIT`)
 		return err
 	})
-	if err == nil {
-		t.Errorf("the store opened, and Prepare = %v", store.Prepare(t.Context(), sqltest.Request(1, "k")))
-		sqltest.Check(t, store.Close())
-	} else if !strings.Contains(err.Error(), "pooler") {
-		t.Errorf("Open = %v", err)
+	if err := store.Prepare(t.Context(), sqltest.Request(1, "k")); !errors.Is(err, postgres.ErrEnded) {
+		t.Errorf("Prepare = %v", err)
 	}
 	db.WantTotal(0)
 }

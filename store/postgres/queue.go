@@ -28,7 +28,7 @@ func Queue(ctx context.Context, tx Tx, sql string, args ...any) error {
 	if !ours.admits(sql) {
 		return ErrEnded
 	}
-	if ours.note == nil && batchable(args) {
+	if ours.note == nil && ours.vet == nil && batchable(args) {
 		ours.judge(sql, args)
 		ours.queued = append(ours.queued, &pgx.QueuedQuery{SQL: sql, Arguments: args})
 	} else if _, err := tx.Exec(ctx, sql, args...); ours.queueErr == nil {

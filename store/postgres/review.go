@@ -28,9 +28,9 @@ const endStalled = `SELECT ` + terminate + ` FROM ` + sessions + ` AS a
 			OR query_start < now() - $2::text::int * interval '1 ms' AND coalesce(wait_event, '') !~ '^(SyncRep|WAL)'
 			AND EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND locktype = 'advisory')) END`
 
-func queueEndStalled(b *pgx.Batch) {
+func (s *Store) queueEndStalled(b *pgx.Batch) {
 	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit), milliseconds(sqlstore.StallLimit))
-	b.Queue(`RESET ROLE`)
+	b.Queue(`SELECT set_config('role', $1, true)`, s.role)
 }
 
 // Held implements [keelwright.Store]. It lists the parts of every replica, whatever its role. A participant
@@ -41,7 +41,7 @@ func (s *Store) Held(ctx context.Context) ([]keelwright.Part, error) {
 	var held []keelwright.Part
 	var b pgx.Batch
 	var name string
-	queueEndStalled(&b)
+	s.queueEndStalled(&b)
 	eachRow(b.Queue(`SELECT gid FROM pg_prepared_xacts WHERE starts_with(gid, $1)`, s.prefix), []any{&name}, func() error {
 		part, _, err := s.parse(name)
 		held = append(held, part)
@@ -103,14 +103,16 @@ func (s *Store) withRowsBelow(ctx context.Context, floors []keelwright.Epoch) ([
 	for i, floor := range floors {
 		series[i], below[i] = sqlstore.Range(floor)
 	}
-	rows, _ := s.outcomes.Query(ctx, `SELECT i - 1 FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS f (series, below, i) WHERE coalesce(
+	var indexes []int
+	err := s.outcomes.QueryRow(ctx, `SELECT array_agg(i - 1) FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS f (series, below, i) WHERE coalesce(
 		(SELECT part FROM keelwright_fence WHERE part >= series AND part < below ORDER BY part LIMIT 1),
 		(SELECT part FROM keelwright_register WHERE part >= series AND part < below ORDER BY part LIMIT 1)) IS NOT NULL`,
-		pgx.QueryExecModeCacheDescribe, series, below) // the rows have any error
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (keelwright.Epoch, error) {
-		i, err := pgx.RowTo[int](row)
-		return floors[i], err
-	})
+		pgx.QueryExecModeCacheDescribe, series, below).Scan(&indexes)
+	var passing []keelwright.Epoch
+	for _, i := range indexes {
+		passing = append(passing, floors[i])
+	}
+	return passing, err
 }
 
 // raise commits the floors in one transaction.
@@ -121,7 +123,7 @@ func (s *Store) raise(ctx context.Context, floors []keelwright.Epoch) error {
 		return err
 	}
 	var b pgx.Batch
-	queueEndStalled(&b) // one may have a floor locked, and Held comes only after this
+	s.queueEndStalled(&b) // one may have a floor locked, and Held comes only after this
 	// In one order, or two replicas could deadlock.
 	for _, floor := range slices.SortedFunc(slices.Values(floors), func(a, b keelwright.Epoch) int { return cmp.Compare(a.Series, b.Series) }) {
 		series, below := sqlstore.Range(floor)

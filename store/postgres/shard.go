@@ -43,13 +43,26 @@ var slotStatements = sqlwork.SlotStatements{
 const drainSlots = `WITH gone AS (DELETE FROM keelwright_claim WHERE k IN (%s) RETURNING *) INSERT INTO keelwright_claim SELECT * FROM gone RETURNING k, value`
 
 func (s *Store) outsideWork(f func(sqlwork.Querier) error) error {
-	db := stdlib.OpenDBFromPool(s.outcomes)
+	db := stdlib.OpenDBFromPool(s.outcomes.Pool)
 	defer db.Close()
-	return f(db)
+	if s.pooler == nil {
+		return f(db)
+	}
+	ctx, cancel := s.watch.Bound(context.Background())
+	defer cancel()
+	tx, err := claimsDB{db, s}.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback() // a store that is no shard only reads
+	return f(tx)
 }
 
 // InitSlots is for [keelwright.Serve].
 func (s *Store) InitSlots(ctx context.Context, _ string, record []byte) error {
+	if s.pooler != nil {
+		return errPooledShard
+	}
 	s.isShard.Store(true)
 	return s.outsideWork(func(db sqlwork.Querier) error { return slotStatements.Init(ctx, db, record) })
 }

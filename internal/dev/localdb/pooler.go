@@ -1,6 +1,7 @@
 package localdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -21,7 +22,7 @@ type Pooler struct {
 }
 
 const poolerConfig = `[databases]
-pooled = host=%s port=5432 dbname=postgres user=postgres connect_query='SET search_path = %s'
+pooled = host=%s port=5432 dbname=postgres user=%s connect_query='SET search_path = %s'
 [pgbouncer]
 unix_socket_dir = %s
 listen_port = 5432
@@ -57,7 +58,7 @@ func (p *Pooler) start(server Address, database string, settings []string) error
 		return err
 	}
 	config := filepath.Join(p.dir, "pgbouncer.ini")
-	if err := os.WriteFile(config, fmt.Appendf(nil, poolerConfig, server.Dir, database, p.dir, strings.Join(settings, "\n")), 0o644); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, poolerConfig, server.Dir, cmp.Or(server.user, "postgres"), database, p.dir, strings.Join(settings, "\n")), 0o644); err != nil {
 		return err
 	}
 	cmd := exec.Command(program, "--quiet", config)

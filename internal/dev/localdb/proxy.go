@@ -62,6 +62,13 @@ func NewProxy(server Address) (_ *Proxy, err error) {
 	if p.listener, err = net.Listen("unix", p.socket()); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(p.Dir))
 	}
+	// A pooler may be its client, and runs as the servers' user.
+	if _, err = disown(p.Dir); err == nil {
+		_, err = disown(p.socket())
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
 	p.Redirect(server)
 	go func() {
 		for {

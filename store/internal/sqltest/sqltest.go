@@ -43,6 +43,7 @@ type Dialect struct {
 
 	server    func() (*localdb.Server, error)
 	asService bool
+	pooled    func(at localdb.Address, database string) string // see [Dialect.ThroughPgBouncer]
 }
 
 // AsService returns a dialect whose stores connect as the guides' user, and not as the server's administrator.
@@ -57,6 +58,9 @@ func (d *Dialect) AsService() *Dialect {
 func (d *Dialect) dsn(at localdb.Address, database string) string {
 	if d.asService {
 		at = at.AsService()
+	}
+	if d.pooled != nil {
+		return d.pooled(at, database)
 	}
 	return at.DSN(database)
 }

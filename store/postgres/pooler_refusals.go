@@ -1,0 +1,100 @@
+package postgres
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/keelwright/keelwright/store/internal/sqlwork"
+)
+
+// ErrNeedsSession refuses what a pooler such as PgBouncer cannot give. None of the part's changes are kept.
+var ErrNeedsSession = errors.New("postgres: the store connects through a pooler, which gives it no session of its own")
+
+func needsSession(what, instead string) error {
+	return fmt.Errorf("%w, so it cannot take %s: %s, or connect directly", ErrNeedsSession, what, instead)
+}
+
+var (
+	errPooledShard = needsSession("a shard, whose guards need one", "serve the whole service from this database")
+
+	// COMMIT PREPARED allows no local setting before it, and if it fails the pooler passes on the session as it is.
+	errPooledRole = needsSession("a transaction that ends under another role than its own, which it could not commit",
+		"end with SET LOCAL ROLE to the store's role")
+)
+
+// foundPooledRole is how a vote reports that.
+const foundPooledRole = "pooled"
+
+var takesSessionLock = regexp.MustCompile(`^pg_(try_)?advisory_lock(_shared)?$`).MatchString
+
+// checkPooled takes each of the application's calls, before that is sent through a pooler. What the reading lacks does
+// no more than it would in the application's own transaction there, since no code can end a transaction block.
+func (c *code) checkPooled(sql string, args []any) error {
+	if checkControl(sql) != nil {
+		return ErrEnded
+	}
+	for _, t := range sqlwork.Postgres.Beginnings(sql) {
+		switch verb := t.At(0); verb {
+		case "end":
+			return ErrEnded
+		case "prepare", "execute", "deallocate", "discard", "listen", "unlisten", "load":
+			return needsSession(strings.ToUpper(verb), "do without it")
+		case "declare":
+			if sqlwork.Postgres.Scan(sql).Has("with", "hold") {
+				return needsSession("a cursor WITH HOLD", "read it within its transaction")
+			}
+		}
+	}
+	switch {
+	case slices.ContainsFunc(args, rewritesUnseen), strings.Contains(sql, `\'`) && strings.Contains(sql, ";"):
+		return needsSession("SQL whose commands it cannot tell apart", "pass values as arguments, and use no QueryRewriter")
+	case slices.ContainsFunc(args, func(arg any) bool { return arg == pgx.QueryExecModeCacheStatement }):
+		return needsSession("a statement that is prepared by name", "leave out the mode")
+	case c.setsSession(sql, args), c.reachesSession(sql):
+		return needsSession("a setting for the session, in the statement or in code that it leads to",
+			"use SET LOCAL, or set_config with true")
+	case sqlwork.Mentions(sql, "advisory_lock") && slices.ContainsFunc(sqlwork.Postgres.Scan(sql), takesSessionLock):
+		return needsSession("an advisory lock for the session", "use pg_advisory_xact_lock")
+	}
+	return nil
+}
+
+// A pooledSentry is a [sqlwork.Sentry] for a connection that leads through a pooler. That keeps a few settings for each
+// of its clients, and reports them. No other outlasts a plain statement.
+type pooledSentry struct {
+	conn  *pgconn.PgConn
+	first []string
+}
+
+func (s *pooledSentry) kept() (values []string) {
+	for _, name := range []string{"TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "standard_conforming_strings", "search_path"} {
+		values = append(values, s.conn.ParameterStatus(name))
+	}
+	return values
+}
+
+// Watch implements [sqlwork.ConnWatcher].
+func (s *pooledSentry) Watch(conn driver.Conn) {
+	s.conn = conn.(*stdlib.Conn).Conn().PgConn()
+	s.first = s.kept()
+}
+
+func (*pooledSentry) BeforePlain(context.Context, sqlwork.Ask, string, []driver.NamedValue) error {
+	return nil
+}
+
+func (s *pooledSentry) BeforeJoined(context.Context, sqlwork.Ask, *sqlwork.Session, string, []driver.NamedValue) (string, error) {
+	if !slices.Equal(s.first, s.kept()) {
+		return "", sqlwork.ErrPoolSetting
+	}
+	return "", nil
+}
