@@ -22,14 +22,33 @@ func (c *Client) engine() *client.Client { return (*client.Client)(c) }
 //
 // If the path is empty, the profile comes from [WithProfile] or from the environment.
 func Dial(ctx context.Context, profilePath string, opts ...Option) (*Client, error) {
+	return dial(ctx, profilePath, opts, client.Dial)
+}
+
+// NewClient is [Dial] for a server, which must start even while the acceptors are out of reach. It waits for them
+// for two seconds at most. Until they answer, the client's calls fail as in any outage, and [Client.Ready] says why.
+//
+// It returns an error if the profile is no good, the acceptors refuse its credential meanwhile, or ctx ends first.
+func NewClient(ctx context.Context, profilePath string, opts ...Option) (*Client, error) {
+	return dial(ctx, profilePath, opts, client.New)
+}
+
+func dial(
+	ctx context.Context, profilePath string, opts []Option,
+	connect func(context.Context, *setup.Setup, api.Trace) (*client.Client, error),
+) (*Client, error) {
 	o := newOptions(opts)
 	s, err := setup.New(ctx, profilePath, o.profile, o.logger, pki.RoleClient, pki.RoleAdmin)
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.Dial(ctx, s, o.trace)
+	c, err := connect(ctx, s, o.trace)
 	return (*Client)(c), err
 }
+
+// Ready returns nil if some acceptor takes this client's transactions now, and otherwise says why none does.
+// Do not put it in the readiness probe of a server that has other work too.
+func (c *Client) Ready() error { return c.engine().Ready() }
 
 // Close disconnects. A call that has a key, or may have submitted its transaction, then returns [ErrUnknown].
 // Any other has applied nothing, and returns [ErrInvalid] or the failure of its try.
@@ -70,7 +89,8 @@ func (c *Client) Exec(ctx context.Context, ops []Op, opts ...TxOption) (Result, 
 // If f returns an error, every service discards its work, and Run returns an [AbortedError] that wraps
 // that error. Otherwise Run has the errors of [Client.Commit]. Like Commit it tries again after a
 // conflict or an operator's pause, by calling f again, so f must have no effects outside the transaction.
-// It never does so after a joined call that got no receipt. If a server answered that call, the error is an [EscapedError].
+// So it does after a joined call that could not connect, or missed its replica.
+// It never does so after one that was sent and got no receipt. If a server answered that call, the error is an [EscapedError].
 //
 // In a process that has a server with Keelwright's middleware, ctx must come from the request that Run is for, or
 // from [Outside] if there is none. That is how a stray use of the request's context in f is refused.

@@ -56,6 +56,9 @@ func WhyFailed(service string, err error) *protocol.Why {
 	}
 	why := WhyNot(err)
 	why.Cause, why.Service = why.Cause.General(), service
+	if call, ok := errors.AsType[*CallError](err); ok && call.Missed {
+		why.Cause, why.Service = protocol.Unreachable, call.Service
+	}
 	return why
 }
 
@@ -91,6 +94,7 @@ type CallError struct {
 	Service string
 	Err     error
 	Stray   steps.Stray // unless it was refused
+	Missed  bool        // it surely left nothing behind, and another replica or a later try may take it
 }
 
 func (e *CallError) Error() string { return e.Err.Error() }

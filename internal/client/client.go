@@ -13,7 +13,6 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	machine "github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/scope"
-	"github.com/keelwright/keelwright/internal/setup"
 )
 
 // A Client submits transactions. It is safe for concurrent use, and one is enough for a process.
@@ -22,15 +21,6 @@ type Client struct {
 	trace   api.Trace
 	ofTest  bool // see scope.MarkTestClient
 	escapes escapes
-}
-
-// Dial is described at the root package's.
-func Dial(ctx context.Context, s *setup.Setup, trace api.Trace) (*Client, error) {
-	c := &Client{trace: trace, ofTest: scope.IsTestClient(ctx)}
-	if err := c.conn.Dial(ctx, s); err != nil {
-		return nil, err
-	}
-	return c, nil
 }
 
 // Close is described at the root package's.
@@ -77,7 +67,7 @@ func (c *Client) choose(ctx context.Context, retries uint8, avoid protocol.Group
 	}
 	coordinator, refusal := c.conn.Choose(ctx, retries, avoid)
 	if refusal != nil {
-		return Candidate{}, &api.RefusedError{Cause: publicCause(refusal.Why.Cause), RetryAfter: refusal.RetryAfter}
+		return Candidate{}, &api.RefusedError{Cause: publicCause(refusal.Why.Cause), Reason: c.conn.whyTurnedAway(), RetryAfter: refusal.RetryAfter}
 	}
 	return coordinator, nil
 }

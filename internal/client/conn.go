@@ -1,10 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -28,9 +25,11 @@ type Conn struct {
 	Turns   Turns
 	Routes  routes.Routes
 
+	setup        *setup.Setup
 	runner       *node.Runner
 	coordinators atomic.Pointer[coordinators]
 	pauses       atomic.Pointer[pauses] // nil until there has been one
+	turnedAway   atomic.Pointer[error]  // see [Conn.whyTurnedAway]
 	submissions  atomic.Int32           // that have yet to return
 	capacity     atomic.Int32           // the machine's, after its last turn
 	backlogged   atomic.Bool
@@ -54,9 +53,10 @@ type Conn struct {
 	answered []chan struct{} // the callers to wake after this turn
 }
 
-// Dial connects a new Conn, and returns once some acceptor is serving.
-func (c *Conn) Dial(ctx context.Context, s *setup.Setup) error {
+// connect has a new Conn stay connected from now on.
+func (c *Conn) connect(ctx context.Context, s *setup.Setup) error {
 	p, n := s.Profile, s.Node
+	c.setup = s
 	c.Keyring, c.waits, c.closed = s.Keyring, map[protocol.AcceptorID]*WaitStats{}, make(chan struct{})
 	c.Routes.Request = c.Request
 	c.coordinators.Store(&coordinators{replaced: make(chan struct{})})
@@ -82,22 +82,8 @@ func (c *Conn) Dial(ctx context.Context, s *setup.Setup) error {
 	}
 	n.Endpoint.AfterTurn = c.wakeCallers
 	var err error
-	if c.runner, err = n.Run(ctx, "", p.Acceptors, step); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	refused := n.Refused(ctx, c.runner, len(p.Acceptors)/2+1)
-	for m := c.coordinators.Load(); len(m.candidates) == 0; m = c.coordinators.Load() {
-		select {
-		case <-m.replaced:
-		case err := <-refused:
-			return errors.Join(err, c.Close())
-		case <-ctx.Done():
-			return errors.Join(fmt.Errorf("no acceptor in %s could be reached and was serving; check that a majority are running, and that their port is open to this machine, for UDP or TCP; the log says what each did (%w)", cmp.Or(s.Path, "the profile"), ctx.Err()), c.Close())
-		}
-	}
-	return nil
+	c.runner, err = n.Run(ctx, "", p.Acceptors, step)
+	return err
 }
 
 // Close disconnects. Calls that are still waiting return [ErrClosed].

@@ -20,6 +20,9 @@ const (
 	// that the function is too slow, and each has held its locks for the whole lease.
 	MaxOverruns = 2
 
+	// A try whose joined call has missed its replica is followed by at least so many more.
+	missedCallRetries = 2
+
 	// retryCost is how many pieces of new work earn one retry, so retries add at most a third to the load.
 	retryCost = 3
 	// budgetPerTry lets a burst of 32 retries through for each try that the work has left.

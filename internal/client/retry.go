@@ -85,6 +85,9 @@ func (c *Client) pauseBeforeRetry(p *plan, last tried, err error, retries uint8)
 		again = c.conn.MayRetry(retries)
 	case aborted.Cause == api.CauseUnreachable: // it gets time to restart, with no locks held
 		again, pause = time.Since(p.began) < flow.OutageAfter, flow.OutageAfter/MaxTries
+		if p.watch.unanswered != "" && retries < missedCallRetries { // however long its function had run before that call
+			again = true
+		}
 	}
 	sameQueue := last.took >= api.Lease && c.conn.Overloaded() // another try would only join that again
 	return pause, again && !sameQueue

@@ -66,10 +66,19 @@ func (n *Node) reseedWhenAlone(ctx context.Context, loop *transport.Loop) {
 
 // Refused returns a channel that is sent the reasons once so many acceptors are refusing the node's sessions.
 func (n *Node) Refused(ctx context.Context, r *Runner, acceptors int) <-chan error {
+	return awaitReasons(ctx, r, acceptors, n.Endpoint.Refusals)
+}
+
+// Rejected is [Node.Refused], and also counts the acceptors with which every handshake fails.
+func (n *Node) Rejected(ctx context.Context, r *Runner, acceptors int) <-chan error {
+	return awaitReasons(ctx, r, acceptors, n.Endpoint.Rejections)
+}
+
+func awaitReasons(ctx context.Context, r *Runner, acceptors int, list func() []error) <-chan error {
 	refused := make(chan error, 1)
 	go func() {
 		var reasons []error
-		if await(ctx, r.Loop, refusalInterval, func() bool { reasons = n.Endpoint.Refusals(); return len(reasons) >= acceptors }) {
+		if await(ctx, r.Loop, refusalInterval, func() bool { reasons = list(); return len(reasons) >= acceptors }) {
 			refused <- errors.Join(reasons...)
 		}
 	}()

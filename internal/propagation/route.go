@@ -19,6 +19,7 @@ const ShardHeader = "keelwright-shard"
 
 // A Route is one call's search for the process that can take it. One that refuses runs nothing, so the same ticket is sent again.
 type Route struct {
+	ctx     context.Context
 	caller  *keelwright.Scope
 	service string
 	slot    shard.Slot
@@ -26,11 +27,12 @@ type Route struct {
 	owners  *shard.Map     // likewise
 	shard   int
 	tries   int
+	unsent  int // of those
 }
 
 // NewRoute begins the search. The context has the key of [keelwright.By], if any.
 func NewRoute(ctx context.Context, caller *keelwright.Scope, service string) *Route {
-	r := &Route{caller: caller, service: service, slot: scope.SlotOf(ctx)}
+	r := &Route{ctx: ctx, caller: caller, service: service, slot: scope.SlotOf(ctx)}
 	if r.slot.Valid() {
 		r.routes = (*scope.Scope)(caller).Routes()
 		r.owners, r.shard = r.routes.Map(service), r.routes.Locate(ctx, service, r.slot)
@@ -52,8 +54,12 @@ func (r *Route) Again(reply Reply) bool {
 	if r.tries++; reply.Receipts != "" || r.tries >= MaxTries {
 		return false
 	}
-	if reply.Refusal == "" && r.routes != nil { // a shard that is down cannot say where its slots have gone
+	if (reply.Refusal == "" || reply.Refusal == Unsent) && r.routes != nil { // a shard that is down cannot say where its slots have gone
 		r.routes.Unreachable(r.service)
+	}
+	if reply.Refusal == Unsent { // the next connection may go to another replica
+		r.unsent++
+		return r.unsent <= maxUnsent && r.ctx.Err() == nil
 	}
 	redirect, ok := reply.Refusal.redirect()
 	if !ok || r.owners == nil {

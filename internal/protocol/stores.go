@@ -99,6 +99,7 @@ type (
 		Routine bool
 
 		// It reaches too few of this group to [Show] a part. Unlike one that is failing, it can still say what it has applied.
+		// A replica that is draining says the same, since all that follows is that others are preferred.
 		InMinority bool
 	}
 

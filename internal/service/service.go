@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/setup"
 	"github.com/keelwright/keelwright/internal/ticket"
@@ -14,6 +15,7 @@ type Service struct {
 	host        *Host
 	tickets     ticket.Checker
 	ledger      ticket.Ledger // nil if the store has none, and so takes no tickets
+	draining    atomic.Bool
 }
 
 // Services returns the names in the service's credential.
@@ -24,6 +26,9 @@ func (s *Service) Wait() error { return s.participant.Wait() }
 
 // Close stops the service as the end of its context would, and waits for that.
 func (s *Service) Close() error {
+	if s.draining.Load() { // for the work that has come since
+		_ = s.Drain(context.Background()) // which fails only with its context
+	}
 	s.participant.Stop()
 	return s.Wait()
 }

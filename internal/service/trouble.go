@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ const unappliedAfter = 250 * time.Millisecond
 type storeTrouble struct {
 	due         protocol.Time
 	told        bool                     // the last report was not empty
+	audience    int                      // how many acceptors were listening then
+	absence     error                    // see [Service.StandBack]
 	reviewError error                    // of the last look at what the store holds
 	partErrors  map[protocol.Part]string // of the last try to apply each part
 }
@@ -35,10 +38,11 @@ func (t *storeTrouble) noteFinished(part protocol.Part, err error) {
 // tellTrouble is called in each turn. Reviews of the store and the timers of its parts see to it that there are turns.
 func (p *Participant) tellTrouble(now protocol.Time) {
 	t := &p.trouble
-	if now < t.due {
+	audience := len(p.host.machine.Audience)
+	if now < t.due && audience == t.audience { // a new listener is told at once, before it counts us as connected
 		return
 	}
-	t.due = now + api.TelemetryInterval/2
+	t.due, t.audience = now+api.TelemetryInterval/2, audience
 	parts := p.machine.Unapplied(now)
 	held := map[protocol.Part]bool{}
 	for i := range parts {
@@ -52,8 +56,8 @@ func (p *Participant) tellTrouble(now protocol.Time) {
 	parts = slices.DeleteFunc(parts, func(u protocol.Unapplied) bool { return u.Age < young })
 
 	report := protocol.Telemetry{Unapplied: parts[:min(len(parts), protocol.MaxUnappliedTold)], UnappliedTotal: uint32(len(parts))}
-	if t.reviewError != nil {
-		report.StoreError = t.reviewError.Error()
+	if err := cmp.Or(t.reviewError, t.absence); err != nil {
+		report.StoreError = err.Error()
 	} else if !p.machine.MayBegin() {
 		report.StoreError = p.machine.Awaits()
 	}

@@ -34,6 +34,7 @@ type dial struct {
 	crowded    bool    // the last session ended with the listener short of CPU, on a link that lost little; see crowd.go
 	hadSession bool    // or else only being told to wait can show that it is in a crowd
 	refusal    refusal // that ended the last session, if any
+	failure    error   // of the last handshake
 	fallback
 }
 
@@ -196,7 +197,7 @@ func (d *dial) fail(now time.Duration, err error) {
 		d.warn(err)
 	}
 	d.retryAt = now + min(minRedialGap<<min(d.failures, 8), maxRedialGap)
-	d.failures++
+	d.failures, d.failure = d.failures+1, err
 }
 
 func (d *dial) sessionEnded(now time.Duration) {

@@ -29,6 +29,21 @@ func (e *Endpoint) Refusals() (all []error) {
 	return all
 }
 
+// rejectedAfter is how many handshakes in a row must fail before a restart of the listener no longer explains it.
+const rejectedAfter = 4
+
+// Rejections is [Endpoint.Refusals], and also has an error for each dial whose listener answers, and yet whose
+// handshakes keep failing, as they do if either end does not trust the other.
+func (e *Endpoint) Rejections() []error {
+	all := e.Refusals()
+	for _, d := range e.dials {
+		if d.session == nil && d.refusal == "" && d.failures >= rejectedAfter && d.failure != errHandshakeTimeout {
+			all = append(all, fmt.Errorf("no session can be made with %s, so the profile may be revoked, expired or another cluster's: %w", d.serverName, d.failure))
+		}
+	}
+	return all
+}
+
 // noteRefusal follows the end of each of a dial's sessions.
 func (d *dial) noteRefusal(now time.Duration, r refusal) {
 	if r != "" && r != d.refusal {

@@ -29,7 +29,7 @@ func (lib *Library) Join(route Route) http.Handler {
 			status, body, _ := route.answer(nil, r) // the response shows the error
 			respond(w, status, body)
 		} else if err := lib.join(w, r, route); err != nil {
-			w.Header().Set(refusalHeader, "unavailable")
+			w.Header().Set(refusalHeader, "away")
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})

@@ -35,6 +35,7 @@ func (c *connection) offer(r *Request) *Error {
 		}
 	}
 	c.handlers.set(c, r.Services)
+	c.noteApplication(c.takesPart())
 	c.reply(r, &Message{})
 	return nil
 }
@@ -66,14 +67,28 @@ func (h *handlers) has(c *connection, service string) bool {
 	return slices.Contains(h.of[service], c)
 }
 
-// pick returns each of a service's connections in turn, or nil if it has none. It passes over one that is swamped, unless all are.
+// hasAny reports whether a connection takes any service's payloads.
+func (h *handlers) hasAny(c *connection) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, takers := range h.of {
+		if slices.Contains(takers, c) {
+			return true
+		}
+	}
+	return false
+}
+
+// pick returns each of a service's connections in turn, or nil if it has none. It passes over one that is swamped or
+// draining, unless all are.
 func (h *handlers) pick(giveUp <-chan struct{}, service string) *connection {
 	for {
 		h.mu.Lock()
 		if takers := h.of[service]; len(takers) > 0 {
 			defer h.mu.Unlock()
 			for range takers {
-				if h.turn++; !takers[h.turn%len(takers)].isSwamped() {
+				h.turn++
+				if next := takers[h.turn%len(takers)]; !next.isSwamped() && !next.draining.Load() {
 					break
 				}
 			}

@@ -37,7 +37,7 @@ func serve(t testing.TB, cluster *keelwrighttest.Cluster, services ...string) (s
 		service, err := keelwright.Start(context.Background(), cluster.ServiceProfile(services...), server.Store(new(idleStore)), keelwright.WithLogger(quiet))
 		check(t, err)
 		t.Cleanup(func() { check(t, service.Close()) })
-		server.Service = service
+		server.SetService(service)
 		cluster.Await(services...)
 	}
 	dir, err := os.MkdirTemp("", "") // the path of a socket must be short

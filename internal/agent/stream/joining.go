@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/propagation"
 	"github.com/keelwright/keelwright/internal/service"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -25,8 +26,11 @@ func (c *connection) join(r *Request) *Error {
 		return malformed("this agent takes no joined calls: start it with --service and --postgres")
 	} else if err := checkRequestLine(r); err != nil {
 		return err
+	} else if c.stopping.Load() {
+		c.reply(r, refusal(api.UncheckedError("the service's agent is stopping")))
+		return nil
 	} else if !c.hasRoom() {
-		c.reply(r, refusal(errors.New("the service's agent is stopping, or has too many requests in progress")))
+		c.reply(r, refusal(errors.New("the service's agent has too many requests in progress")))
 		return nil
 	}
 	c.spawn(func() {

@@ -46,16 +46,18 @@ type Server struct {
 	ShardHosts ShardHosts
 
 	Client  *keelwright.Client  // nil if the agent submits nothing; dialled with [ClientTrace]
-	Service *keelwright.Service // nil if it takes no part; serves the result of [Server.Store]
+	Service *keelwright.Service // nil if it takes no part; serves the result of [Server.Store]; see [Server.SetService]
 
-	guarded   guardedStore // or nil
-	logger    *slog.Logger
-	scopes    scopes
-	handlers  handlers
-	restraint *restraint
-	keepers   keepers
-	busy      atomic.Int64 // requests in progress, on all connections
-	stopping  atomic.Bool
+	guarded      guardedStore // or nil
+	store        *store       // likewise
+	applications applications
+	logger       *slog.Logger
+	scopes       scopes
+	handlers     handlers
+	restraint    *restraint
+	keepers      keepers
+	busy         atomic.Int64 // requests in progress and open work, on all connections
+	stopping     atomic.Bool
 }
 
 // NewServer returns a server with neither a client nor a service.
@@ -64,6 +66,7 @@ func NewServer(logger *slog.Logger) *Server {
 	// A token that a library kept from before a restart must not name a new scope.
 	s.scopes.prefix, s.scopes.open = rand.Text()[:12]+"-", map[string]*scope{}
 	s.handlers.of, s.handlers.changed = map[string][]*connection{}, time.Now()
+	s.applications.why = map[*connection]error{}
 	return s
 }
 
@@ -95,7 +98,7 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) {
 			socket.Close()
 		}
 	}
-	s.stopping.Store(true)
+	s.changeApplications(func(map[*connection]error) { s.stopping.Store(true) })
 	for began := time.Now(); s.busy.Load() > 0 && time.Since(began) < drainTimeout; {
 		time.Sleep(drainPoll)
 	}

@@ -3,10 +3,10 @@ package stream
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/store/postgres"
 )
@@ -17,6 +17,7 @@ type work struct {
 	keelwright.Work
 	holder *connection // nil if the work only reads claims, or no library was there to take it, which is enough to keep a key
 	loan   *loan       // nil if the work is on one of the agent's own connections, and so can have no statements
+	ended  func()      // tells the holder that it has been prepared or discarded
 
 	queries   sync.RWMutex // each of the application's statements holds this for reading
 	discarded bool
@@ -44,11 +45,14 @@ func (s *store) Begin(ctx context.Context, service string, info keelwright.WorkI
 }
 
 func (s *store) begin(ctx context.Context, service string, info keelwright.WorkInfo) (_ *work, err error) {
-	w := new(work)
+	w := &work{ended: func() {}}
 	if w.holder, _ = ctx.Value(callerKey{}).(*connection); w.holder == nil && !info.OnlyReadsClaims && info.Client != shard.Mover {
 		if w.holder = s.server.handlers.pick(ctx.Done(), service); w.holder != nil && w.holder.isSwamped() {
 			return nil, errBehind
 		}
+	}
+	if w.holder != nil {
+		w.ended = w.holder.noteWork()
 	}
 	if records, ok := s.WorkStore.(borrower); ok && w.holder != nil && w.holder.lender.Load() != nil {
 		w.loan = w.holder.newLoan(ctx.Value(callerKey{}) == nil)
@@ -57,7 +61,11 @@ func (s *store) begin(ctx context.Context, service string, info keelwright.WorkI
 		w.Work, err = s.WorkStore.Begin(ctx, service, info)
 	}
 	if err != nil {
+		w.ended()
 		return nil, err
+	}
+	if w.loan != nil {
+		w.holder.notePoolWorks()
 	}
 	return w, nil
 }
@@ -82,6 +90,7 @@ func (w *work) CheckCaller(ctx context.Context) error {
 
 // Prepare implements [keelwright.Work]. The SDK stops counting the lease here, but the work still depends on the application.
 func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
+	defer w.ended()
 	if w.loan != nil {
 		defer w.loan.endWithin(keelwright.Lease + leaseGrace).Stop()
 	}
@@ -90,6 +99,7 @@ func (w *work) Prepare(ctx context.Context, req keelwright.Request) error {
 
 // Discard implements [keelwright.Work].
 func (w *work) Discard() {
+	defer w.ended()
 	if w.loan != nil {
 		defer w.loan.endWithin(windUpTime).Stop()
 	}
@@ -106,7 +116,9 @@ func (w *work) Call(ctx context.Context, req keelwright.Request) error {
 	c := w.holder
 	switch {
 	case c == nil:
-		return fmt.Errorf("the agent of %s is up, but no application has connected to it to handle payloads", req.Service)
+		return api.UncheckedError("the agent of " + req.Service + " is up, but no application has connected to it to handle payloads")
+	case c.draining.Load() && !c.handlers.has(c, req.Service):
+		return api.UncheckedError("the application of " + req.Service + " is stopping")
 	case c.ctx.Err() == nil && !c.handlers.has(c, req.Service):
 		return errors.New("an earlier call left this transaction's work in a process that handles no payloads of " + req.Service +
 			": have every process that shares the agent serve them, or use only steps or only joined calls at this service")

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
@@ -83,6 +84,14 @@ async def ready(_: Request) -> Response:
     return Response(status_code=200 if kw.connected else 503)
 
 
+async def readyz(_: Request) -> Response:
+    try:
+        await kw.ready()
+    except keelwright.KeelwrightError as why:
+        return Response(str(why), 503)
+    return Response()
+
+
 @keelwright.joined
 async def script(tx: keelwright.Handle, request: Request) -> Response:
     try:
@@ -132,7 +141,17 @@ async def lifespan(_: Starlette) -> AsyncIterator[None]:
     yield
 
 
-routes = [Route("/ready", ready), Route("/script", script, methods=["POST"]), Route("/client", client, methods=["POST"])]
+class Server(uvicorn.Server):
+    """Stops as in docs/guides/deploying.md."""
+
+    async def shutdown(self, sockets: Any = None) -> None:
+        await kw.drain()
+        await asyncio.sleep(int(os.environ.get("KEELWRIGHT_TEST_NOTICE_MS", 0)) / 1000)
+        await super().shutdown(sockets)
+        await kw.close()
+
+
+routes = [Route("/ready", ready), Route("/readyz", readyz), Route("/script", script, methods=["POST"]), Route("/client", client, methods=["POST"])]
 app = Starlette(routes=routes, lifespan=lifespan, exception_handlers=dict.fromkeys(FAILURES, explain))
 app.add_middleware(keelwright.asgi.Middleware, kw=kw)
-uvicorn.run(app, host="127.0.0.1", port=int(sys.argv[1]), log_level="warning")
+Server(uvicorn.Config(app, host="127.0.0.1", port=int(sys.argv[1]), log_level="warning")).run()

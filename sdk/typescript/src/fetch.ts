@@ -41,7 +41,8 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
       outcome = receipts ? { receipts, status: sent.status } : { refusal: sent.headers.get(refusalHeader), status: sent.status, detail: `${sent.status}: ${content.subarray(0, 512)}` };
       if (receipts) response = withoutReceipts(sent, content);
     } catch (error) {
-      outcome = { detail: describe((error as Error)?.cause ?? error) }; // fetch's own message is only "fetch failed"
+      const cause = (error as Error)?.cause ?? error; // fetch's own message is only "fetch failed"
+      outcome = { detail: describe(cause), refusal: neverConnected(cause) ? "unsent" : undefined };
     }
     if (outcome.receipts || outcome.refusal) scope.unanswered.delete(call);
     // A call that has outlasted its function must not count, but the agent tries that again only if it knows the answer.
@@ -51,6 +52,11 @@ async function call(scope: Scope, service: string, base: typeof fetch, request: 
     if (!next.again) return response!;
     headers.set("connection", "close"); // some servers drop a refusal's own header, and the same process would get every try
   }
+}
+
+function neverConnected(cause: unknown): boolean {
+  if (cause instanceof AggregateError) return cause.errors.every(neverConnected); // one for each of the host's addresses
+  return ["connect", "getaddrinfo"].includes((cause as NodeJS.ErrnoException)?.syscall ?? "");
 }
 
 function isWhole({ url, headers }: Response, content: Buffer): boolean {

@@ -146,7 +146,7 @@ function declined(thrown: unknown): Response | undefined {
 }
 
 function unavailable(error: unknown): Response {
-  return new Response(describe(error) + "\n", { status: 503, headers: { [refusalHeader]: "unavailable" } });
+  return new Response(describe(error) + "\n", { status: 503, headers: { [refusalHeader]: "away" } });
 }
 
 /** A handler that passed its request's headers on would otherwise hand out the ticket. */

@@ -55,6 +55,7 @@ export class Keelwright {
   #ready?: Link;
   #problem = "it has not answered, which it does once it has reached the cluster";
   #lost = Infinity; // when the last connection that was ready ended, or fell silent
+  #draining = false;
   #closing = false;
 
   constructor(options: Options = {}) {
@@ -76,9 +77,24 @@ export class Keelwright {
     void outside(() => this.#stayConnected());
   }
 
-  /** Whether the agent is ready, and is sending payloads to any handlers. It suits a readiness probe. */
+  /** Whether the agent is connected, and is sending payloads to any handlers. For a readiness probe, use `ready`. */
   get connected(): boolean {
     return this.#ready !== undefined && !this.#ready.failure;
+  }
+
+  /** Throws the reason unless this replica of a service should be given work. It suits a readiness probe. */
+  async ready(): Promise<void> {
+    const { notReady = this.#draining ? "the replica is draining" : "" } = await (await this.#link(0)).ask({ op: "ready" });
+    if (notReady) throw new KeelwrightError({ message: notReady });
+  }
+
+  /**
+   * Begins a graceful stop. From now on `ready` fails, and other replicas are preferred. It returns once the work that is
+   * open now has been prepared or given up. Whatever still arrives is served, so close your server next, and then call `close`.
+   */
+  async drain(): Promise<void> {
+    this.#draining = true;
+    await this.#ready?.request({ op: "drain" });
   }
 
   /** Commits one payload at each service, or none, and returns the transaction's id. */
@@ -150,6 +166,7 @@ export class Keelwright {
     const link = this.#ready;
     this.#ready = undefined;
     const drain = async () => {
+      if (this.#draining) await link?.request({ op: "drain" }); // for the later steps of work that has come since
       if (this.#handlers.size > 0) await link?.request({ op: "serve", services: [] });
       await Promise.allSettled(this.#inProgress);
       while (link?.loans?.any && !link.failure) await sleep(pollMs); // a handler's work is prepared on its connection, after it has returned
@@ -206,7 +223,7 @@ export class Keelwright {
     const latest = waitMs === startWaitMs ? Infinity : this.#lost + requestWaitMs;
     for (const giveUp = Math.min(performance.now() + waitMs, latest); !this.connected; await sleep(pollMs)) {
       if (this.#closing) throw new KeelwrightError({ message: "this Keelwright has been closed" });
-      if (performance.now() > giveUp) {
+      if (performance.now() >= giveUp) {
         throw new KeelwrightError({ message: `the Keelwright agent at ${this.#options.socket} is not ready: ${this.#problem}` });
       }
     }
@@ -222,6 +239,7 @@ export class Keelwright {
         link.hello = await link.ask({ op: "hello", version: protocolVersion, lends: Boolean(pool), connections });
         this.#store?.greeted(link.hello);
         if (this.#handlers.size > 0) await link.ask({ op: "serve", services: [...this.#handlers.keys()] });
+        if (this.#draining) await link.ask({ op: "drain" });
         if (!this.#closing) this.#ready = link;
         this.#lost = Infinity;
         await link.closed;

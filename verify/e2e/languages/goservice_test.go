@@ -11,7 +11,9 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,7 +27,10 @@ const goServiceArgument = "go-service"
 
 func TestMain(m *testing.M) {
 	if args := os.Args[1:]; len(args) == 5 && args[0] == goServiceArgument {
-		log.Fatal(serveGo(args[1], args[2], args[3], args[4]))
+		if err := serveGo(args[1], args[2], args[3], args[4]); err != nil {
+			log.Fatal(err)
+		}
+		return
 	}
 	m.Run()
 }
@@ -44,7 +49,7 @@ func serveGo(clientProfile, serviceProfile, dsn, address string) error {
 	if err != nil {
 		return err
 	}
-	client, err := keelwright.Dial(ctx, clientProfile)
+	client, err := keelwright.NewClient(ctx, clientProfile)
 	if err != nil {
 		return err
 	}
@@ -52,7 +57,24 @@ func serveGo(clientProfile, serviceProfile, dsn, address string) error {
 	http.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
 	http.HandleFunc("POST /client", s.serveClient)
 	http.HandleFunc("POST /script", s.serveScript)
-	return kwhttp.Install(&http.Server{Addr: address}, service).ListenAndServe()
+	http.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := service.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+	server := kwhttp.Install(&http.Server{Addr: address}, service)
+	stopping, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
+	defer stop()
+	go func() {
+		if err := server.ListenAndServe(); err != http.ErrServerClosed {
+			log.Fatal(err)
+		}
+	}()
+
+	<-stopping.Done() // and then as in docs/guides/deploying.md
+	err = service.Drain(ctx)
+	time.Sleep(notice)
+	return errors.Join(err, server.Shutdown(ctx), service.Close(), client.Close())
 }
 
 type goService struct {

@@ -39,6 +39,7 @@ type world struct {
 	db        *sql.DB
 	cluster   *localcluster.Cluster
 	addresses map[string]string // by language
+	dsns      map[string]string // likewise
 	roles     []*role
 	shards    int // that each language but Go has, if any
 	binary    string
@@ -70,7 +71,17 @@ func (w *world) services() (names []string) {
 func schemaOf(name string) string { return strings.NewReplacer(".", "_", "-", "_").Replace(name) }
 
 func newShardedWorld(t *testing.T, shards int) *world {
-	w := &world{T: t, addresses: map[string]string{}, shards: shards}
+	w := newEmptyWorld(t, shards)
+	for _, name := range w.services() {
+		w.addService(name, w.dsns[name])
+	}
+	w.revive()
+	return w
+}
+
+// newEmptyWorld starts no service.
+func newEmptyWorld(t *testing.T, shards int) *world {
+	w := &world{T: t, addresses: map[string]string{}, dsns: map[string]string{}, shards: shards}
 	for _, language := range languages[1:] {
 		if out, err := exec.Command(filepath.Join(sdk, language, "prepare")).CombinedOutput(); err != nil {
 			t.Fatalf("sdk/%s/prepare: %v\n%s", language, err, out)
@@ -111,9 +122,8 @@ func newShardedWorld(t *testing.T, shards int) *world {
 		_, err = w.db.Exec(fmt.Sprintf(`CREATE TABLE %s.counts (k text PRIMARY KEY, n integer NOT NULL)`, schemaOf(name)))
 		w.check(err)
 		w.addresses[name] = addresses[0]
-		w.addService(name, server.AsService().DSN(schemaOf(name))+"&user="+localdb.ServiceUser) // for Java
+		w.dsns[name] = server.AsService().DSN(schemaOf(name)) + "&user=" + localdb.ServiceUser // for Java
 	}
-	w.revive()
 	return w
 }
 

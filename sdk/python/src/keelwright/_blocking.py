@@ -73,6 +73,18 @@ class Keelwright(Agent):
         with self._serving(handlers) as request:
             link.ask(request)
 
+    def ready(self) -> None:
+        """Raises KeelwrightError with the reason, unless this replica of a service should be given work. It suits a readiness probe."""
+        self._check_ready(self._link(0).ask({"op": "ready"}))
+
+    def drain(self) -> None:
+        """Begins a graceful stop. From now on ready fails, and other replicas are preferred.
+
+        It returns once the work that is open now has been prepared or given up. Whatever still arrives is served,
+        so stop your server next, and then call close.
+        """
+        self._drain()
+
     def close(self) -> None:
         """Takes no more work, gives what is in progress five seconds, and disconnects."""
         self._close()

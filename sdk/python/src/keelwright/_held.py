@@ -85,4 +85,4 @@ def refused(reply: Message) -> Response:
 
 
 def unavailable(error: Exception) -> Response:
-    return Response(503, [(REFUSAL_HEADER, "unavailable"), _TEXT], [f"{describe(error)}\n".encode()])
+    return Response(503, [(REFUSAL_HEADER, "away"), _TEXT], [f"{describe(error)}\n".encode()])

@@ -69,6 +69,12 @@ class Keelwright(Agent):
         with self._serving(handlers) as request:
             await link.ask_async(request)
 
+    async def ready(self) -> None:
+        self._check_ready(await self._link(0).ask_async({"op": "ready"}))
+
+    async def drain(self) -> None:
+        await asyncio.to_thread(self._drain)
+
     async def close(self) -> None:
         await asyncio.to_thread(self._close)
 

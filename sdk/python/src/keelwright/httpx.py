@@ -167,6 +167,9 @@ class _Call:
         return self._called | {"receipts": receipts, "status": response.status_code}
 
     def failed(self, error: Exception) -> Message:
+        if isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
+            del self._unanswered[self._called["call"]]
+            return self._called | {"refusal": "unsent", "detail": describe(error)}
         return self._called | {"detail": describe(error)}
 
 

@@ -17,12 +17,18 @@ import javax.sql.DataSource;
 /** Keeps a {@link Link} to the agent, and hands its payloads to the handlers. */
 final class Agent {
   private static final long RECONNECT_PAUSE_MS = 50;
+  private static final String NO_DATABASE = "the Keelwright agent has no database: start it with --service and --postgres";
 
   /**
    * How long after its loss requests wait for an agent that is restarting. If each waited afresh, they would
    * take all of a server's threads, and more would queue behind them.
    */
   private static final Duration RESTART_WAIT = Duration.ofSeconds(2);
+
+  /** How long an agent that is starting beside this process is waited for. */
+  static final Duration START_WAIT = Duration.ofSeconds(30);
+
+  volatile boolean draining;
 
   volatile EarlyHooks hooks = new EarlyHooks(hook -> false);
 
@@ -40,7 +46,9 @@ final class Agent {
   /** Held from reading the pool or the handlers until the agent knows of them, so that the latest is sent last. */
   private final Object serving = new Object();
 
-  private volatile Link link;
+  private final long started = System.nanoTime();
+
+  private volatile Link link; // null until the agent has first answered
   private volatile DataSource pool;
   private volatile int connections;
   private volatile List<String> services = List.of();
@@ -67,6 +75,20 @@ final class Agent {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the Keelwright agent");
     }
+  }
+
+  static Agent start(Path socket) {
+    var agent = new Agent(socket);
+    agent.lost = agent.started;
+    agent.connector.start();
+    try {
+      agent.link(RESTART_WAIT);
+    } catch (IOException e) {
+      Keelwright.LOG.log(Level.WARNING, "starting, although {0}", e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return agent;
   }
 
   private void stayConnected() {
@@ -98,6 +120,11 @@ final class Agent {
       if (!handlers.isEmpty()) {
         next.ask(serveRequest());
       }
+      if (pool != null && services.isEmpty()) { // it was lent before the agent could say so
+        throw new IOException(NO_DATABASE);
+      } else if (draining) {
+        next.ask(Link.message("drain"));
+      }
       link = next;
     }
     whyAbsent = "the connection has closed";
@@ -127,7 +154,7 @@ final class Agent {
 
   void serve(String service, Handler handler) {
     synchronized (serving) {
-      if (!services.contains(service)) {
+      if (link != null && !services.contains(service)) {
         throw new IllegalArgumentException(
             "the agent cannot serve \"" + service + "\": its --service and --postgres give it " + services);
       } else if (handlers.putIfAbsent(service, handler) != null) {
@@ -141,22 +168,40 @@ final class Agent {
     synchronized (serving) {
       if (pool != null) {
         throw new IllegalStateException("this Keelwright has a pool already, and a transaction has one connection at a service: use one pool, and SET LOCAL ROLE");
-      } else if (services.isEmpty()) {
-        throw new IllegalStateException("the Keelwright agent has no database: start it with --service and --postgres");
+      } else if (link != null && services.isEmpty()) {
+        throw new IllegalStateException(NO_DATABASE);
       }
       connections = size;
       pool = only;
-      tell(link.hello());
+      if (link != null) {
+        tell(link.hello());
+      }
     }
   }
 
   private void tell(ObjectNode request) {
     try {
-      link.ask(request);
+      if (link != null) {
+        link.ask(request);
+      }
     } catch (IOException e) {
       Keelwright.LOG.log(Level.DEBUG, "the next connection will tell the agent", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt(); // the request has been sent
+    }
+  }
+
+  void drain() {
+    draining = true;
+    tell(Link.message("drain"));
+  }
+
+  /** Is empty if this replica should be given work. */
+  String whyNotReady() throws InterruptedException {
+    try {
+      return draining ? "the replica is draining" : link(Duration.ZERO).ask(Link.message("ready")).path("notReady").asText();
+    } catch (IOException e) {
+      return e.getMessage();
     }
   }
 
@@ -181,6 +226,21 @@ final class Agent {
     if (refusal.toFile().exists()) {
       throw GuardedConnection.refuse(null, "this is not the service's store, so its agent has stopped, "
           + "and nothing was done: the agent's log says how to go on, and " + refusal + " stays until then");
+    } else if (link == null) {
+      awaitVerdict();
+    }
+  }
+
+  /** By the agent's first answer, the acceptors have admitted the store. Later statements fail at once, or they would pile up. */
+  private void awaitVerdict() throws SQLException {
+    try {
+      link(START_WAIT.minusNanos(System.nanoTime() - started));
+    } catch (IOException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw GuardedConnection.refuse(null, "nothing was done, since no agent has answered since this program started, "
+          + "and its database could be a wrong one or a backup: " + e.getMessage());
     }
   }
 

@@ -103,7 +103,7 @@ final class Arrival implements Place {
       Thread.currentThread().interrupt();
     }
     ObjectNode answer = Link.message("").put("status", UNAVAILABLE).put("body", why + "\n");
-    answer.putObject("headers").put(Call.REFUSAL, "unavailable");
+    answer.putObject("headers").put(Call.REFUSAL, "away");
     refusal = answer;
   }
 }

@@ -3,6 +3,7 @@ package io.github.keelwright;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
@@ -97,6 +98,22 @@ final class Call {
     var e = new CallException(service, Cause.FAILED, "its body could not be read: " + cause);
     e.initCause(cause);
     return scope.fail(e);
+  }
+
+  /**
+   * Reports that no response came. It returns only if the request should be sent again, since no connection could be made.
+   * The JDK's clients repeat a GET or a HEAD by themselves, so one of those may have been sent before that.
+   */
+  void failedToSend(Exception cause) {
+    if (!(cause instanceof ConnectException) || method.equals("GET") || method.equals("HEAD")) {
+      throw failed(cause);
+    }
+    try {
+      missed(0, "unsent", cause.toString());
+    } catch (KeelwrightException e) {
+      e.initCause(cause);
+      throw e;
+    }
   }
 
   /** Reports that sending failed, and returns the exception for the application. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
@@ -40,11 +41,30 @@ public final class Keelwright implements AutoCloseable {
    * @throws IOException if the variable is not set, or the agent is not ready in time
    */
   public static Keelwright connect() throws IOException {
+    return connect(socketFromEnvironment(), Agent.START_WAIT);
+  }
+
+  /**
+   * Is {@link #connect()} for a server, which must start even while the agent or its cluster is out of reach. It waits
+   * for two seconds at most, and goes on connecting in the background. Until then requests fail as in any outage.
+   *
+   * @throws IOException if the variable {@code KEELWRIGHT_AGENT} is not set
+   */
+  public static Keelwright start() throws IOException {
+    return start(socketFromEnvironment());
+  }
+
+  /** Is {@link #start()} with the path of the agent's socket. */
+  public static Keelwright start(Path socket) {
+    return new Keelwright(Agent.start(Objects.requireNonNull(socket, "socket")));
+  }
+
+  private static Path socketFromEnvironment() throws IOException {
     String socket = System.getenv("KEELWRIGHT_AGENT");
     if (socket == null || socket.isEmpty()) {
       throw new IOException("set KEELWRIGHT_AGENT to the --socket of `keelwright agent`, or pass that path to connect");
     }
-    return connect(Path.of(socket), Duration.ofSeconds(30));
+    return Path.of(socket);
   }
 
   /**
@@ -137,7 +157,7 @@ public final class Keelwright implements AutoCloseable {
     agent.serve(Objects.requireNonNull(service, "service"), Objects.requireNonNull(handler, "handler"));
   }
 
-  /** Returns the services for which the agent has a profile and a database. */
+  /** Returns the services for which the agent has a profile and a database. There are none until it has answered. */
   public List<String> services() {
     return agent.services();
   }
@@ -180,9 +200,22 @@ public final class Keelwright implements AutoCloseable {
     return joining;
   }
 
-  /** Reports whether the agent is connected now. It suits a readiness probe. */
+  /** Reports whether the agent is connected now, and this replica is not draining. {@link #whyNotReady()} asks more. */
   public boolean isReady() {
-    return agent.isReady();
+    return agent.isReady() && !agent.draining;
+  }
+
+  /** Returns nothing if this replica of a service should be given work, and otherwise the reason. It suits a readiness probe. */
+  public Optional<String> whyNotReady() throws InterruptedException {
+    return Optional.of(agent.whyNotReady()).filter(why -> !why.isEmpty());
+  }
+
+  /**
+   * Begins a graceful stop. From now on this replica is not ready, and others are preferred. It returns once the work that is
+   * open now has been prepared or given up. Whatever still arrives is served, so stop your server next, and then call {@link #close()}.
+   */
+  public void drain() {
+    agent.drain();
   }
 
   /** Blocks until {@link #close()}. The library's own threads do not keep a process alive. */
@@ -190,9 +223,15 @@ public final class Keelwright implements AutoCloseable {
     agent.awaitClose();
   }
 
-  /** Disconnects. Requests in progress fail, and the work of handlers in progress is not kept. */
+  /**
+   * Disconnects. Requests in progress fail, and the work of handlers in progress is not kept. After {@link #drain()} it first
+   * waits for the work that is open.
+   */
   @Override
   public void close() {
+    if (agent.draining) {
+      agent.drain();
+    }
     agent.close();
   }
 

@@ -56,6 +56,11 @@ public final class WebServer {
     tomcat.start();
   }
 
+  /** Waits a moment for the requests in progress, and stops. */
+  public void stop() throws LifecycleException {
+    tomcat.stop();
+  }
+
   URI uri(String target) {
     return URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + target);
   }

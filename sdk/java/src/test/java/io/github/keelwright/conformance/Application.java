@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Locale;
+import org.apache.catalina.LifecycleException;
 
 /** The test application of {@code keelwright conform library}. It uses only the library's public interface. */
 public final class Application {
@@ -47,14 +48,30 @@ public final class Application {
     for (String service : keelwright.services()) {
       keelwright.serve(service, request -> application.script.run(request.text()));
     }
-    new WebServer(keelwright, socket.getParent(), Integer.parseInt(args[1]), application::route);
+    var server = new WebServer(keelwright, socket.getParent(), Integer.parseInt(args[1]), application::route);
+    String noticeMs = System.getenv("KEELWRIGHT_TEST_NOTICE_MS");
+    if (noticeMs != null) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> application.stop(server, Long.parseLong(noticeMs))));
+    }
     keelwright.awaitClose();
+  }
+
+  /** Follows docs/guides/deploying.md. */
+  private void stop(WebServer server, long noticeMs) {
+    try (keelwright) {
+      keelwright.drain();
+      Thread.sleep(noticeMs);
+      server.stop();
+    } catch (InterruptedException | LifecycleException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private void route(HttpServletRequest request, HttpServletResponse response) throws Exception {
     String body = new String(request.getInputStream().readAllBytes(), UTF_8);
     switch (request.getRequestURI()) {
       case "/ready" -> response.setStatus(keelwright.isReady() ? 200 : 503);
+      case "/readyz" -> response.setStatus(keelwright.whyNotReady().isEmpty() ? 200 : 503);
       case "/client" -> JSON.writeValue(response.getOutputStream(), answer(JSON.readTree(body)));
       case "/script" -> Scope.join(() -> runScript(body, request.getQueryString(), response));
       default -> response.sendError(404);
