@@ -110,14 +110,15 @@ func TestJoinedReservationsSellEachSlotOnceThroughFaults(t *testing.T) {
 		const free, callers = 9, 16
 		v, billing := w.startVessel(free), w.start("billing", 1, record)
 		var restart, outage sync.Once
-		twoCalls := func(ctx context.Context) error {
+		var tries []error
+		// The crash loses the first call, so the second must not commit alone.
+		check(w.run(func(ctx context.Context) error {
 			err := v.call(ctx, "before")
 			restart.Do(v.restart)
-			return errors.Join(err, v.call(ctx, "after"))
-		}
-		// The crash loses the first call, so the second must not commit alone.
-		w.wantError(w.run(twoCalls), keelwright.ErrAborted, "another replica")
-		check(w.run(twoCalls))
+			tries = append(tries, errors.Join(err, v.call(ctx, "after")))
+			return tries[len(tries)-1]
+		}))
+		w.wantError(tries[0], keelwright.ErrElsewhere, "another replica")
 		w.want(&v.service, "before after")
 
 		var all sync.WaitGroup
