@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 
 	"github.com/keelwright/keelwright/internal/agent/stream"
 )
@@ -95,7 +97,10 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 	for ; ; request.Close = true { // on one connection, every try would reach the same process
 		called := stream.Request{Op: "called", Scope: s.Token, Call: call.Call}
 		status = 0
-		try := request.Clone(context.Background())
+		var connected atomic.Bool // Go's transport may send a request, and then fail to connect for a repeat
+		try := request.Clone(httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{
+			GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+		}))
 		try.Body, try.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		response, err := http.DefaultTransport.RoundTrip(try)
 		if err == nil {
@@ -103,7 +108,9 @@ func (s *Scope) Send(service, method, url string, body []byte) (status int, repl
 			response.Body.Close()
 		}
 		if err != nil {
-			called.Detail = err.Error()
+			if called.Detail = err.Error(); !connected.Load() {
+				called.Refusal = "unsent"
+			}
 		} else if response.Close && response.ContentLength < 0 && response.TransferEncoding == nil {
 			called.Detail = "the reply ended only with its connection, so it may have been cut"
 		} else if status, called.Receipts = response.StatusCode, response.Header.Get(receiptsHeader); called.Receipts == "" {

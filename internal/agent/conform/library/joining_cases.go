@@ -78,6 +78,12 @@ var joiningCases = []testCase{
 		}
 		t.wantCount("x", 0, first)
 	}},
+	{"joining: a call that cannot connect has run nothing, so it is tried again", func(t *trial) {
+		gone := httptest.NewServer(nil)
+		gone.Close()
+		t.refuse(t.a, run(t.add("x"), call(second, gone.URL+"/script")), stream.Aborted, "unreachable", second)
+		t.wantCount("x", 0, first)
+	}},
 	{"joining: a reply that only its connection ends may have been cut, so it aborts", func(t *trial) {
 		forwarder := forwardTo(func(u *url.URL) { u.Host = t.b.address })
 		forwarder.ModifyResponse = func(r *http.Response) error {
