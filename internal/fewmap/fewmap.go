@@ -5,11 +5,7 @@
 // journal/a-cold-service.md has the measurements.
 package fewmap
 
-import (
-	"iter"
-
-	"github.com/keelwright/keelwright/internal/spare"
-)
+import "iter"
 
 const few = 12
 
@@ -101,10 +97,5 @@ func (m *Map[K, V]) All() iter.Seq2[K, V] {
 	}
 }
 
-// ListHot implements [spare.HotLister], with room for a few more entries.
-func (m *Map[K, V]) ListHot(s *spare.HotSet) {
-	spare.HotFields(s, m, &m.first[min(m.n+spare.Few, few-1)])
-	if m.spilled {
-		spare.HotMap(s, m.rest)
-	}
-}
+// End returns the end of the part of the Map that is in use, with room for a few more entries. It is for prefetching.
+func (m *Map[K, V]) End() *K { return &m.first[min(m.n+few/3, few-1)].key }

@@ -22,7 +22,7 @@ func (p *Participant) listHot(s *spare.HotSet) {
 	spare.Hot(s, p.host.machine)
 	p.machine.ListHot(s)
 	spare.HotFields(s, p, &p.spareJobs)
-	p.preparing.ListHot(s)
+	spare.HotFields(s, &p.preparing, p.preparing.End())
 	spare.HotFields(s, &p.running, &p.stuck)
 	spare.Hot(s, p.runner)
 	spare.Hot(s, &p.host.machine)

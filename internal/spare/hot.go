@@ -1,7 +1,6 @@
 package spare
 
 import (
-	"context"
 	"reflect"
 	"unsafe"
 )
@@ -26,7 +25,8 @@ type HotLister interface{ ListHot(*HotSet) }
 
 // A HotSet is the lines of memory that a process will need when it wakes, in that order. The zero value is empty.
 //
-// It holds addresses as numbers, and never reads through them. So one that is stale or wrong only wastes a moment.
+// It holds addresses as numbers, and never reads through them. So one that is stale or wrong only wastes a moment,
+// and any goroutine may fetch the set while its owner changes it.
 type HotSet struct {
 	n    int
 	runs [maxRuns]uintptr // each is the address of a line, plus the number of lines from there
@@ -36,12 +36,18 @@ type HotSet struct {
 func (s *HotSet) Clear() { s.n = 0 }
 
 // Fetch begins to load the lines, and the caller's stack. It does not wait for them.
+//
+//go:norace
 func (s *HotSet) Fetch() {
+	n := s.n
+	if n == 0 {
+		return
+	}
 	var stack [2]uintptr
 	here := uintptr(unsafe.Pointer(&stack))
 	stack = [...]uintptr{run(here-stackBelow/2, stackBelow/2+stackAbove), run(here-stackBelow, stackBelow/2)}
+	prefetch(s.runs[:n])
 	prefetch(stack[:])
-	prefetch(s.runs[:s.n])
 }
 
 // run describes from 1 to 63 lines.
@@ -116,7 +122,7 @@ func (b *Block[T]) ListHot(s *HotSet) { HotStart(s, b.free) }
 func HotMethods[I any](s *HotSet, x I) { s.add(*(*unsafe.Pointer)(unsafe.Pointer(&x)), lineBytes) }
 
 // HotContext adds a context and those that it wraps, as far as each begins with the next.
-func HotContext(s *HotSet, ctx context.Context) {
+func HotContext(s *HotSet, ctx any) {
 	for v := reflect.ValueOf(ctx); v.Kind() == reflect.Pointer && !v.IsNil(); {
 		s.add(v.UnsafePointer(), lineBytes)
 		if v = v.Elem(); v.Kind() == reflect.Struct && v.NumField() > 0 && v.Field(0).Kind() == reflect.Interface {

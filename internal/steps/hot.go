@@ -6,8 +6,7 @@ import "github.com/keelwright/keelwright/internal/spare"
 func (t *Table[W]) ListHot(s *spare.HotSet) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	spare.HotFields(s, t, &t.entries)
-	t.entries.ListHot(s)
+	spare.HotFields(s, t, t.entries.End())
 	spare.Hot(s, t.latest)
 	spare.HotStart(s, t.ended.newer.slots)
 	spare.HotStart(s, t.ended.older.slots)

@@ -13,9 +13,8 @@ func (db memory) ListHot(s *spare.HotSet) {
 		return
 	}
 	defer db.mu.Unlock()
-	spare.HotFields(s, db.DB, &db.held)
-	db.held.ListHot(s)
-	db.handling.ListHot(s)
+	spare.HotFields(s, db.DB, db.held.End())
+	spare.HotFields(s, &db.handling, db.handling.End())
 	spare.HotFields(s, &db.fence, &db.changes)
 	spare.Hot(s, &keptPrefix)
 	s.AddBoxed(db.life)

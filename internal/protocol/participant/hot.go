@@ -9,8 +9,7 @@ import (
 // ListHot implements [spare.HotLister].
 func (p *Participant) ListHot(s *spare.HotSet) {
 	p.Router.ListHot(s)
-	spare.HotFields(s, &p.store, &p.pending)
-	p.pending.ListHot(s)
+	spare.HotFields(s, &p.store, p.pending.End())
 	spare.HotFields(s, &p.schedule, &p.spare)
 	spare.HotFields(s, &p.storeLag, &p.showings)
 	spare.Hot(s, &p.showings)

@@ -177,8 +177,7 @@ func (w *writer) ListHot(s *spare.HotSet) {
 		spare.HotFirst(s, w.passed, 2)
 		w.passing.Store(false)
 	}
-	spare.HotFields(s, n, &n.links)
-	n.links.ListHot(s)
+	spare.HotFields(s, n, n.links.End())
 	if n.links.Len() <= spare.Few {
 		for _, link := range n.links.All() {
 			spare.Hot(s, link)

@@ -6,8 +6,7 @@ import "github.com/keelwright/keelwright/internal/spare"
 func (s *stock) ListHot(set *spare.HotSet) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spare.HotFields(set, s, &s.locked)
-	s.locked.ListHot(set)
+	spare.HotFields(set, s, s.locked.End())
 	spare.HotMethods(set, s.store)
 	spare.Hot(set, &s.child.recorder)
 	spare.Hot(set, &s.child.busy)
