@@ -272,12 +272,15 @@ func (p *Participant) step(now time.Duration) time.Duration {
 		p.stop(nil)
 	}
 	p.tellTrouble(now)
+	if p.isShortBatch() && p.runner.MayBorrow() { // the turn after the batch runs the protocol's timers, and sends
+		return p.handOver(now)
+	}
 	next := p.node.Step(now)
-	p.host.barCrowding()
-	p.noteTenure()
-	p.noteChecked()
-	p.answerBareGeneration()
 	return min(next, p.handOver(now))
+}
+
+func (p *Participant) isShortBatch() bool {
+	return len(p.jobs) > 0 && len(p.jobs) <= shortBatch && p.cfg.Async == nil && p.pool.IsQuick()
 }
 
 // handOver gives the pool this turn's jobs, and returns when it next needs a turn.
@@ -286,7 +289,11 @@ func (p *Participant) step(now time.Duration) time.Duration {
 // their sync back to back, and one turn afterwards sends the votes. A larger batch may still be arriving, so its sync
 // waits for a turn.
 func (p *Participant) handOver(now time.Duration) time.Duration {
-	short := len(p.jobs) > 0 && len(p.jobs) <= shortBatch && p.cfg.Async == nil && p.pool.IsQuick()
+	p.host.barCrowding()
+	p.noteTenure()
+	p.noteChecked()
+	p.answerBareGeneration()
+	short := p.isShortBatch()
 	if short && slices.ContainsFunc(p.jobs, func(j *Job) bool { return j.kind == prepareJob }) {
 		p.machine.SyncNow()
 	}

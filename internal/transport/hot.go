@@ -8,7 +8,7 @@ import (
 
 const (
 	// relistEvery is how many turns a list of memory serves for. Buffers and spare objects move, but slowly.
-	relistEvery = 24
+	relistEvery = 64
 
 	// A turn looks at each session, and a service has one to each acceptor of a group or two.
 	fewHotSessions = 6
