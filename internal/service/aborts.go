@@ -42,18 +42,26 @@ func OfferVetoes(ctx context.Context, v Vetoes) {
 }
 
 // noteAbort is called in a turn. No lock waits for the note, which may itself be queued behind maintenance that waits for the lock.
-func (p *Participant) noteAbort(part protocol.Part) {
-	vetoes := p.aborts.vetoes.Load()
-	if vetoes == nil || p.aborts.writing.Load() >= maxAbortNotes {
+// A store in this process has no such queue, so the job writes the note after the abort, and wakes no second thread.
+func (p *Participant) noteAbort(j *Job) {
+	if p.aborts.vetoes.Load() == nil || p.aborts.writing.Load() >= maxAbortNotes {
 		return
 	}
+	if j.noted = p.storeMemory.Load() != nil && p.cfg.Async == nil; j.noted {
+		return
+	}
+	part := j.part
 	p.aborts.writing.Add(1)
 	p.pool.Go(func() {
 		defer p.aborts.writing.Add(-1)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), steps.Lease)
 		defer cancel()
-		_, _ = (*vetoes)(ctx, part.ID.Bytes(), abortsOf(part.Service), true)
+		p.writeAbortNote(ctx, part)
 	})
+}
+
+func (p *Participant) writeAbortNote(ctx context.Context, part protocol.Part) {
+	_, _ = (*p.aborts.vetoes.Load())(ctx, part.ID.Bytes(), abortsOf(part.Service), true)
 }
 
 // hasOrDiscarded is [Participant.hasPart] for a part that may have aborted.

@@ -38,6 +38,7 @@ type Job struct {
 	outcome  protocol.Outcome
 	unproven bool // the part may be another cluster's, since we have not seen its roster
 	lacked   bool // see [participant.Participant.Lacks]
+	noted    bool // the job notes the abort that it applies; see aborts.go
 	lost     bool // the store no longer has the part that it was to commit
 	shared   bool // with a timer or a store's callback, which may outlive the report
 	returned atomic.Bool
@@ -137,7 +138,7 @@ func (p *Participant) Finish(part protocol.Part, outcome protocol.Outcome) {
 	j.outcome, j.unproven = outcome, outcome == protocol.Aborted && !p.machine.HasRoster(part.ID)
 	j.lacked = outcome == protocol.Committed && p.machine.Lacks(part)
 	if outcome == protocol.Aborted && p.machine.MayBeListed(part) {
-		p.noteAbort(part)
+		p.noteAbort(j)
 	}
 }
 
@@ -171,6 +172,9 @@ func (p *Participant) run(j *Job) {
 		return
 	}
 	p.conclude(j, p.guard(func() (err error) {
+		if j.noted {
+			defer p.writeAbortNote(j.ctx, j.part)
+		}
 		switch {
 		case j.hosted != nil:
 			return j.hosted.Run(p.host, j)
