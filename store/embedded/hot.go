@@ -16,7 +16,8 @@ func (db memory) ListHot(s *spare.HotSet) {
 	spare.HotFields(s, db.DB, db.held.End())
 	spare.HotFields(s, &db.handling, db.handling.End())
 	spare.HotFields(s, &db.fence, &db.changes)
-	spare.Hot(s, &keptPrefix)
+	db.rows.fresh.ListHot(s)
+	spare.HotMap(s, db.fence.epochs)
 	s.AddBoxed(db.life)
 	spare.HotFunc(s, db.handler)
 	db.txs.ListHot(s)
@@ -29,7 +30,7 @@ func (db memory) ListHot(s *spare.HotSet) {
 	if ef := db.fence.latest; ef != nil {
 		spare.Hot(s, ef)
 		spare.HotEnd(s, ef.parts.entries)
-		spare.HotStart(s, ef.parts.offsets.slots)
+		spare.HotFirst(s, ef.parts.offsets.slots, 64)
 	}
 	spare.Hot(s, db.rowFilter)
 	spare.HotStart(s, db.rowFilter.levels)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -46,7 +45,7 @@ var keptPrefix = string(appendRowName(nil, keptService, ""))
 
 // kept reports whether a service's claim is on one of these rows, and not on one of its own.
 func (c *claim) kept() bool {
-	return strings.HasPrefix(c.row.name, keptPrefix) && c.tx.part.Service != keptService
+	return c.row.kept && c.tx.part.Service != keptService
 }
 
 func (db *DB) loadAge() error {

@@ -2,19 +2,24 @@ package embedded
 
 import (
 	"hash/maphash"
+	"strings"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/spare"
 )
 
 const (
 	cacheBytes   = 16 << 20 // of rows that could be read back from the tables
-	rowOverhead  = 200      // bytes that a row costs besides its name and value
+	rowOverhead  = 224      // bytes that a row costs besides its name and value
 	evictionScan = 8        // rows looked at for each one added
 )
 
 // A row is one key of one service while it is in memory: its committed state and its lock.
 type row struct {
-	name   string // its key in the tables
-	loaded bool   // state is valid
+	name   string   // its key in the tables
+	start  [22]byte // of that, which spares a look at the rest if it is short
+	kept   bool     // see kept.go
+	loaded bool     // state is valid
 	state
 
 	holders         []*claim
@@ -47,26 +52,36 @@ type rows struct {
 	budget  int
 	written uint64 // the last checkpoint that reads of the tables can see
 	scratch []byte
+	fresh   spare.Block[row]
 }
 
 // find returns the key's row, which may not be loaded yet.
 func (rs *rows) find(service, key string) *row {
 	rs.scratch = appendRowName(rs.scratch[:0], service, key)
 	hash := maphash.Bytes(hashSeed, rs.scratch)
-	if r := rs.byName.find(hash, func(r *row) bool { return r.name == string(rs.scratch) }); r != nil {
+	if r := rs.byName.find(hash, func(r *row) bool { return r.isNamed(rs.scratch) }); r != nil {
 		(*r).recent = true
 		return *r
 	}
 	r := rs.evict()
 	if r == nil {
-		r = new(row)
+		r = &rs.fresh.Take(1)[0]
 		r.holders = r.oneHolder[:0]
 	}
 	r.name = string(rs.scratch)
+	r.kept = strings.HasPrefix(r.name, keptPrefix)
+	copy(r.start[:], rs.scratch)
 	rs.byName.add(hash, r)
 	rs.ring = append(rs.ring, r)
 	rs.bytes += r.size()
 	return r
+}
+
+func (r *row) isNamed(name []byte) bool {
+	if len(r.name) <= len(r.start) {
+		return string(r.start[:len(r.name)]) == string(name)
+	}
+	return r.name == string(name)
 }
 
 // evict makes room if the cache is over its budget, and may return a blank row for reuse.

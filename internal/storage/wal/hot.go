@@ -17,5 +17,6 @@ func (l *Log) ListHot(s *memory.HotSet) {
 	memory.HotEnd(s, l.run.packed)
 	memory.HotFirst(s, l.buffer, l.used)
 	memory.HotFirst(s, l.buffer[l.stride:], l.used)
+	memory.HotMethods(s, l.file)
 	s.AddBoxed(l.file)
 }

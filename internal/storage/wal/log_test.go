@@ -72,7 +72,7 @@ func overwrite(t testing.TB, fs vfs.FS, path string, offset int, data []byte) {
 	t.Helper()
 	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	must(t, err)
-	must(t, errors.Join(direct.WriteDurably(f, data, int64(offset), 0), f.Close()))
+	must(t, errors.Join(direct.From(f).WriteDurably(data, int64(offset), 0), f.Close()))
 }
 
 func TestMissingAndExisting(t *testing.T) {

@@ -45,12 +45,12 @@ func BenchmarkDurableWrite(b *testing.B) {
 				f = struct{ vfs.File }{f} // without its WriteDurably
 			}
 			data := make([]byte, block*blocks)
-			check(direct.WriteDurably(struct{ vfs.File }{f}, data, 0, 0))
+			check(direct.From(struct{ vfs.File }{f}).WriteDurably(data, 0, 0))
 
 			var before, after syscall.Rusage
 			check(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 			for i := 0; b.Loop(); i++ {
-				check(direct.WriteDurably(f, data[:block], int64(i%blocks*block), 0))
+				check(direct.From(f).WriteDurably(data[:block], int64(i%blocks*block), 0))
 			}
 			check(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 			cpu := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()

@@ -212,5 +212,5 @@ func (r *Recorder) ListHot(s *spare.HotSet) {
 	defer r.mu.Unlock()
 	spare.HotFields(s, r, &r.enc.seen)
 	spare.HotStart(s, r.enc.block)
-	spare.HotEnd(s, r.enc.block)
+	spare.HotFirst(s, r.enc.block[max(len(r.enc.block)-256, 0):], 512)
 }

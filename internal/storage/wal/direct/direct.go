@@ -25,12 +25,12 @@ type File interface {
 	WriteDurably(p []byte, offset int64, hold time.Duration) error
 }
 
-// WriteDurably uses f's method of that name, if it has one, and otherwise writes and syncs.
-func WriteDurably(f vfs.File, p []byte, offset int64, hold time.Duration) error {
+// From returns f, with the plain way of writing durably if it has no other.
+func From(f vfs.File) File {
 	if f, ok := f.(File); ok {
-		return f.WriteDurably(p, offset, hold)
+		return f
 	}
-	return writeAndSync(f, p, offset)
+	return &file{File: f, tried: true}
 }
 
 // alignment suits O_DIRECT on every common disk.
