@@ -6,6 +6,8 @@
 //	GET /v1/status             a [Status]
 //	GET /v1/pending/{age}      what has been [Pending] for at least an age, such as 100ms
 //	GET /v1/recent             the [Recent] transactions; its query is a [Filter]
+//	GET /v1/epochs/{service}   the [Epochs]
+//	GET /v1/commits/{service}/{series}/{from}  a service's [Commits]
 //	GET /v1/tx/{id}            a [Transaction]
 //	POST /v1/tx/{id}/give-up   stops waiting for its votes
 //	POST /v1/tx/{id}/force/{o} tells the services that an undecidable one "committed" or "aborted"
@@ -28,6 +30,8 @@ type Source interface {
 	Transaction(ctx context.Context, id [protocol.IDBytes]byte) (Transaction, error)
 	Pending(ctx context.Context, atLeast time.Duration) (Pending, error)
 	Recent(Filter) Recent
+	Epochs(ctx context.Context, service string) (Epochs, error)
+	Commits(service string, from protocol.Epoch) (Commits, error)
 	GiveUp(ctx context.Context, id [protocol.IDBytes]byte) error
 	Force(ctx context.Context, id [protocol.IDBytes]byte, commit bool) error
 	Layout(ctx context.Context) (protocol.Layout, error)
@@ -152,6 +156,7 @@ type Service struct {
 	Revoked         bool          `json:"revoked,omitempty"`     // as a holder, so it will not return
 	Absence         string        `json:"absence,omitempty"`     // why it is not connected
 	StoreError      string        `json:"store_error,omitempty"` // why a replica's store does not answer, or takes no work
+	Restored        bool          `json:"restored,omitempty"`    // and its store may still lack commits
 	OldestUnapplied time.Duration `json:"oldest_unapplied_ns,omitempty"`
 	// FailedTries counts, by cause, the tries that it failed before any coordinator took them up. Each client tells one
 	// acceptor, and these count from the process's start.

@@ -36,6 +36,10 @@ func (source) Pending(context.Context, time.Duration) (Pending, error) { return 
 
 func (source) Recent(Filter) Recent { return Recent{} }
 
+func (source) Epochs(context.Context, string) (Epochs, error) { return Epochs{}, nil }
+
+func (source) Commits(string, protocol.Epoch) (Commits, error) { return Commits{}, nil }
+
 func (source) GiveUp(context.Context, [protocol.IDBytes]byte) error { return nil }
 
 func (source) Force(context.Context, [protocol.IDBytes]byte, bool) error { return nil }

@@ -82,6 +82,8 @@ func SummariseServices(answers []Answer[Status]) []ServiceSummary {
 			case s.StoreError != "":
 				sum.Trouble = "its store says: " + s.StoreError
 			case sum.Trouble != "":
+			case s.Restored:
+				sum.Trouble = "its store has been restored, and may lack commits that the other services have: see `keelwright lost " + s.Name + "`"
 			case s.Absence != "":
 				sum.Trouble = fmt.Sprintf("acceptor %d says that %s", a.Acceptor, s.Absence)
 			case s.OldestUnapplied >= time.Second:

@@ -79,6 +79,7 @@ func routes(keyring *config.Keyring, src Source) http.Handler {
 	}))
 	routePending(mux, src)
 	routeRecent(mux, src)
+	routeCommits(mux, src)
 	routeForce(mux, src)
 	routeGroups(mux, src)
 	routeTrust(mux, keyring, src)

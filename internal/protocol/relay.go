@@ -40,6 +40,12 @@ type (
 	}
 )
 
+// OperatorsQuestion begins the body of the only [Request] that an admin may send at any time. A service runs no handler for it.
+const OperatorsQuestion = 0x40
+
+// IsOperators reports whether a request is one of those.
+func (m *Request) IsOperators() bool { return len(m.Body) > 0 && m.Body[0] == OperatorsQuestion }
+
 // HoldsLocks reports whether some service already holds work for the transaction.
 func (m *Submit) HoldsLocks() bool {
 	return slices.ContainsFunc(m.Replicas, func(r Replica) bool { return r != 0 })

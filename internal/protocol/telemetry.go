@@ -27,7 +27,8 @@ type Telemetry struct {
 	// From a service, in place of its last report.
 	Unapplied      []Unapplied // the oldest
 	UnappliedTotal uint32
-	StoreError     string // if the store could not say what it holds, or takes no new work
+	StoreError     string   // if the store could not say what it holds, or takes no new work
+	Restored       []string // the services whose store has been restored, and whose books are not whole yet
 }
 
 // A Try is one attempt at a transaction, as its client or its coordinator saw it.

@@ -14,6 +14,7 @@ import (
 func (s *server) noteDecided(d *acceptor.Decided) {
 	d.Key = keyIn(d.Instructions)
 	s.history.Add(&d.Try)
+	noteOrigin(d)
 }
 
 // keyIn returns a transaction's idempotency key, or nil.

@@ -58,7 +58,7 @@ func (t *telemetry) take(from *route, report protocol.Telemetry) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if who.Role == protocol.RoleParticipant {
-		t.trouble[from] = trouble{protocol.Telemetry{Unapplied: report.Unapplied, UnappliedTotal: report.UnappliedTotal, StoreError: report.StoreError}, who.Services, time.Now()}
+		t.trouble[from] = trouble{protocol.Telemetry{Unapplied: report.Unapplied, UnappliedTotal: report.UnappliedTotal, StoreError: report.StoreError, Restored: report.Restored}, who.Services, time.Now()}
 	}
 	if who.Role != protocol.RoleClient || who.LookupsOnly {
 		return
@@ -161,6 +161,7 @@ func (t *telemetry) addTo(s *admin.Status) {
 	for _, x := range t.trouble {
 		for _, name := range x.services {
 			of(name).StoreError = cmp.Or(printable.String(x.StoreError), of(name).StoreError)
+			of(name).Restored = of(name).Restored || slices.Contains(x.Restored, name)
 		}
 	}
 	for name, counts := range t.failures {

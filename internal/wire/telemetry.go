@@ -42,6 +42,11 @@ func (c *codec) telemetry(t *protocol.Telemetry) {
 	}
 	uvarint(c, &t.UnappliedTotal)
 	c.text(&t.StoreError)
+	c.added(func() {
+		for i := range each(c, &t.Restored, 1) {
+			c.name(&t.Restored[i])
+		}
+	})
 }
 
 func (c *codec) try(t *protocol.Try) {

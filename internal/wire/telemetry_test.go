@@ -27,7 +27,7 @@ func TestTheLargestReportFitsInAResponse(t *testing.T) {
 		e.SetVersion(protocol.Version5)
 		e.Add(report)
 		err := new(Decoder).Decode(e.Finish(nil), func(m protocol.Message) { got = m })
-		body := to5(report).(protocol.Response).Body
+		body := new(codec).to5(report).(protocol.Response).Body
 		if err != nil || !reflect.DeepEqual(got, report) || len(body) > protocol.MaxBodyBytes {
 			t.Errorf("a report of %d bytes was read back differently, or is too long: %v", len(body), err)
 		}

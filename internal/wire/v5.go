@@ -15,7 +15,7 @@ import (
 // encode5 leaves out a message that version 5 lacks.
 func (c *codec) encode5(m protocol.Message) {
 	before := c.end()
-	c.encode(to5(m))
+	c.encode(c.to5(m))
 	if c.buf[c.tagAt]&^tagFlags == tagLong && c.buf[c.tagAt+1] > lastTagOf5 {
 		c.truncate(before)
 		c.lossy = true
@@ -37,7 +37,7 @@ const (
 )
 
 // to5 returns the message that stands for m in version 5.
-func to5(m protocol.Message) protocol.Message {
+func (c *codec) to5(m protocol.Message) protocol.Message {
 	switch m := m.(type) {
 	case protocol.Retraction:
 		return protocol.Vote{ID: m.ID, Service: m.Service, Cause: protocol.Abandoned, Reason: retracted5}
@@ -55,6 +55,7 @@ func to5(m protocol.Message) protocol.Message {
 	case protocol.Telemetry:
 		body := codec{v5: true}
 		body.telemetry(&m)
+		c.lossy = c.lossy || body.lossy
 		return protocol.Response{Tag: telemetryTag5, Body: body.buf}
 	}
 	return m

@@ -52,6 +52,8 @@ type ServiceMeasures struct {
 type Decided struct {
 	protocol.Try          // it has no services if we were only asked about its id
 	Instructions [][]byte // its payloads, if they are those of package steps
+	Submitter    string   // the holder of the credential that submitted it to us, if any did
+	Notes        *[]byte  // room for whatever should come back in the epoch's [Remains]
 }
 
 // voteTimes counts a vote that has not come until now.
@@ -86,6 +88,9 @@ func (an *announcer) measureDecision(c *coordination, outcome protocol.Outcome, 
 		d, took := &an.decided, an.now-c.enteredAt
 		d.Try = protocol.Try{ID: c.id, Outcome: outcome, Why: why, Retries: c.retries, Took: c.queued + took, Services: c.Services(), Times: c.voteTimes(an.now, d.Times[:0])}
 		d.Stages[protocol.Queued], d.Stages[protocol.Deciding], d.Instructions = c.queued, took, c.instructions(d.Instructions[:0])
+		if d.Submitter, d.Notes = "", &c.epoch.notes; c.payer != nil {
+			d.Submitter = c.payer.holder
+		}
 		an.cfg.OnDecided(&an.decided)
 	}
 	if outcome != protocol.Aborted {

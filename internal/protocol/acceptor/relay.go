@@ -97,7 +97,9 @@ func (cr *callRelay) onRequest(from *session, m protocol.Request) {
 	bounce := func(cause protocol.Cause, reason string) {
 		cr.relay(from, from, 0, protocol.Response{Tag: m.Tag, Service: m.Service, Why: &protocol.Why{Cause: cause, Service: m.Service, Reason: reason}})
 	}
-	if asksWhatIsHeld := from.isPausing() && len(m.Body) == 0; !asksWhatIsHeld && !from.mayAddress(m.Service) {
+	operators := from.LookupsOnly && m.IsOperators()
+	from.askedAsOperator = from.askedAsOperator || operators
+	if asksWhatIsHeld := from.isPausing() && len(m.Body) == 0; !asksWhatIsHeld && !operators && !from.mayAddress(m.Service) {
 		cr.misconduct.Forbidden++
 		bounce(protocol.Invalid, mayNotAddress)
 		return
@@ -122,7 +124,7 @@ func (cr *callRelay) onRequest(from *session, m protocol.Request) {
 func (cr *callRelay) onResponse(from *session, m protocol.Response) {
 	if !from.has(m.Service) {
 		cr.misconduct.Impersonations++
-	} else if to := cr.peers.sessions[m.To]; to != nil && to.Role == protocol.RoleClient && (to.isPausing() || to.mayAddress(m.Service)) {
+	} else if to := cr.peers.sessions[m.To]; to != nil && to.Role == protocol.RoleClient && (to.isPausing() || to.askedAsOperator || to.mayAddress(m.Service)) {
 		cr.relay(from, to, len(m.Body), protocol.Response{Tag: m.Tag, Service: m.Service, Body: m.Body})
 	}
 }

@@ -1,0 +1,139 @@
+// Package rosters is the record that an acceptor keeps beside each closed list, so that a restored store can be told
+// which commits it had parts in. A list has only their digests.
+//
+// The record is one acceptor's own. It is never copied, and no outcome depends on it. It has no payload.
+//
+//	record  version(1) begun(uvarint) count(uvarint) service(text)... roster... note...
+//	roster  count(1) service(uvarint)...     one for each commit, in the list's order; the count is 0 if it is not known
+//	note    digest(8) client(text) key(text) [service(text)]     for the commits that this acceptor coordinated
+//	text    length(uvarint) byte...
+//
+// The time is in milliseconds since 1970, or 0 if it is not known. A note names a service if it has a key.
+package rosters
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/paxos"
+)
+
+const (
+	version     = 1
+	prefixBytes = 8 // of a digest, which is enough within one epoch
+
+	fewNotesBytes, usualNotesBytes = 512, 40 << 10
+)
+
+// A Commit is what a record says of one.
+type Commit struct {
+	Services                []string // nil if they are not known
+	Client, Key, KeyService string
+}
+
+func appendText[T string | []byte](b []byte, text T) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// AppendNote adds a coordinator's note of a commit.
+func AppendNote(notes []byte, d protocol.Digest, client string, key []byte, keyService string) []byte {
+	if len(notes) >= fewNotesBytes && cap(notes) < usualNotesBytes { // a busy epoch's grow in one step
+		notes = slices.Grow(notes, usualNotesBytes)
+	}
+	notes = appendText(appendText(append(notes, d[:prefixBytes]...), client), key)
+	if len(key) > 0 {
+		notes = appendText(notes, keyService)
+	}
+	return notes
+}
+
+// Append adds the record of an epoch.
+func Append(b []byte, begun time.Time, committed []protocol.Digest, in *paxos.Instances, notes []byte) []byte {
+	b = binary.AppendUvarint(append(b, version), uint64(max(begun.UnixMilli(), 0)))
+	b = binary.AppendUvarint(b, uint64(len(in.Services())))
+	for _, name := range in.Services() {
+		b = appendText(b, name)
+	}
+	for _, d := range committed {
+		roster := in.Roster(d)
+		b = append(b, byte(len(roster)))
+		for _, n := range roster {
+			b = binary.AppendUvarint(b, uint64(n))
+		}
+	}
+	return append(b, notes...)
+}
+
+// ErrUnreadable means that a record is damaged, or of a later version.
+var ErrUnreadable = errors.New("the record of an epoch's rosters cannot be read")
+
+// Decode returns a commit for each digest of the record's list.
+func Decode(b []byte, committed []protocol.Digest) (begun time.Time, commits []Commit, err error) {
+	r := reader{rest: b}
+	r.require(r.take(1)[0] == version)
+	if ms := r.number(); ms > 0 {
+		begun = time.UnixMilli(int64(ms))
+	}
+	var names []string
+	for n := r.number(); n > 0 && !r.failed; n-- {
+		names = append(names, r.text())
+	}
+	commits = make([]Commit, len(committed))
+	for i := range commits {
+		for n := r.take(1)[0]; n > 0; n-- {
+			if number := r.number(); r.require(number < uint64(len(names))) {
+				commits[i].Services = append(commits[i].Services, names[number])
+			}
+		}
+	}
+	for len(r.rest) > 0 {
+		prefix, note := r.take(prefixBytes), Commit{Client: r.text(), Key: r.text()}
+		if note.Key != "" {
+			note.KeyService = r.text()
+		}
+		if i, found := slices.BinarySearchFunc(committed, prefix, func(d protocol.Digest, prefix []byte) int {
+			return slices.Compare(d[:prefixBytes], prefix)
+		}); found {
+			note.Services = commits[i].Services
+			commits[i] = note
+		}
+	}
+	if r.failed {
+		return time.Time{}, nil, ErrUnreadable
+	}
+	return begun, commits, nil
+}
+
+// A reader returns zeros once it has met bad bytes.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) require(ok bool) bool {
+	if !ok {
+		r.rest, r.failed = nil, true
+	}
+	return !r.failed
+}
+
+func (r *reader) take(n uint64) (b []byte) {
+	if !r.require(n <= uint64(len(r.rest))) {
+		return make([]byte, prefixBytes)
+	}
+	b, r.rest = r.rest[:n], r.rest[n:]
+	return b
+}
+
+func (r *reader) number() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if r.require(n > 0) {
+		r.rest = r.rest[n:]
+	}
+	return v
+}
+
+func (r *reader) text() string { return string(r.take(r.number())) }
