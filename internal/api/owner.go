@@ -19,9 +19,11 @@ func OwnerKey(result ClaimKey) ClaimKey {
 	return result
 }
 
-// RetentionOf is for a store that drops claims in batches. It returns how long to keep one claim of some work.
+// RetentionOf returns how long to keep one claim of some work.
 func RetentionOf(key ClaimKey, work time.Duration) time.Duration {
-	if work > 0 && key == OwnerKey(key) {
+	if isLasting(key) {
+		return ForGood
+	} else if work > 0 && key == OwnerKey(key) {
 		return max(work, work+ownerMargin) // which may overflow
 	}
 	return work
