@@ -7,6 +7,7 @@ import (
 	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/scope"
+	"github.com/keelwright/keelwright/internal/service"
 	"github.com/keelwright/keelwright/internal/setup"
 	"github.com/keelwright/keelwright/internal/shard"
 )
@@ -190,6 +191,14 @@ func SetResult(ctx context.Context, name string, value []byte) error {
 // for. It is empty outside a transaction, and for one of [Client.Commit] or [Client.Begin], whose
 // messages do not carry it.
 func ClientName(ctx context.Context) string { return scope.ClientName(ctx) }
+
+// OnPrepare lets a joined handler use its transaction's id, which does not exist until every call has returned. The service
+// calls f just before it votes, with a context that is in the same work, so what f writes commits with the handler's changes.
+// If f returns an error the transaction aborts. It must be quick, and cannot call another service. It is not called for a try
+// that is given up before that.
+func OnPrepare(ctx context.Context, f func(ctx context.Context, id ID) error) error {
+	return service.OnPrepare(ctx, f)
+}
 
 // Outside returns a context that is in no transaction, whatever ctx was in. Its statements and calls commit by
 // themselves, and no abort undoes them. It keeps the deadline and the other values of ctx.

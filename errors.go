@@ -87,7 +87,8 @@ var (
 	ErrCannotTell = api.ErrCannotTell
 )
 
-// ErrKeyReused means that [Client.Exec] has applied nothing, because its [Key] has committed with other services or payloads.
+// ErrKeyReused means that a try has applied nothing, because its [Key] has committed with another [Fingerprint], or
+// for [Client.Exec], with other services or payloads.
 // It comes in an [UnknownError], since any other error says that the key is free. Trying again will not help.
 var ErrKeyReused = api.ErrKeyReused
 

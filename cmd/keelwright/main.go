@@ -58,7 +58,7 @@ func rootCommand() *cobra.Command {
 	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand(), pauseCommand(), shardCommand())
 	group("Join from any language:", agentCommand(), conformCommand())
 	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand(), trustIssuerCommand(), pemProfileCommand())
-	group("Look inside:", statusCommand(), pendingCommand(), whyCommand(), txCommand(), abortCommand(), forceCommand(), consoleCommand(), versionCommand())
+	group("Look inside:", statusCommand(), pendingCommand(), whyCommand(), txCommand(), keyCommand(), lostCommand(), abortCommand(), forceCommand(), consoleCommand(), versionCommand())
 	refuseUnsupported(root, runtime.GOOS)
 	return root
 }

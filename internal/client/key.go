@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -26,8 +27,19 @@ func Key(service, key string) TxOption {
 	return func(p *plan) { p.keyed, p.keyService, p.key = true, service, key }
 }
 
+// Fingerprint is described at the root package's.
+func Fingerprint(request []byte) TxOption {
+	sum := sha256.Sum256(request)
+	return func(p *plan) { p.request = sum[:digestBytes] }
+}
+
+// digestBytes is how much a key's record has of the hash of its request.
+const digestBytes = 16
+
 func (p *plan) checkKey() error {
-	if !p.keyed {
+	if !p.keyed && p.request != nil {
+		return fmt.Errorf("%w: a fingerprint needs a key", api.ErrInvalid)
+	} else if !p.keyed {
 		return nil
 	}
 	if len(p.key) == 0 || len(p.key) > MaxKeyBytes {
@@ -35,6 +47,10 @@ func (p *plan) checkKey() error {
 	}
 	if err := pki.CheckServiceName(p.keyService); err != nil {
 		return fmt.Errorf("%w: %w", api.ErrInvalid, err)
+	}
+	if p.isRepair() {
+		_, err := loss.Repaired(p.key)
+		return err
 	}
 	return nil
 }
@@ -59,6 +75,10 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 		return commit{}, &api.UnknownError{Err: textOf(why)}
 	case reply.Found:
 		return c.recall(ctx, p, reply.Value)
+	case string(reply.Value) == steps.MayLackKey:
+		if done, err := c.checkCopies(ctx, p); err != nil {
+			return done, err
+		}
 	}
 	return commit{}, failure
 }
@@ -98,15 +118,15 @@ func digestOf(ops []protocol.Op) []byte {
 	}
 	slices.Sort(each)
 	sum := sha256.Sum256([]byte(strings.Join(each, " ")))
-	return sum[:16]
+	return sum[:digestBytes]
 }
 
-// differsFrom reports whether a key's record is plainly of another request. That of a Run shows only its services.
+// differsFrom reports whether a key's record is plainly of another request. That of a Run with no fingerprint shows only its services.
 func (p *plan) differsFrom(record steps.Record) bool {
-	if record.Whole > 0 {
-		return p.request != nil && record.Request != nil && !bytes.Equal(p.request, record.Request)
+	if p.request != nil && record.Request != nil {
+		return !bytes.Equal(p.request, record.Request)
 	}
-	return slices.ContainsFunc(p.ops, func(op protocol.Op) bool {
+	return record.Whole == 0 && slices.ContainsFunc(p.ops, func(op protocol.Op) bool {
 		return !slices.ContainsFunc(record.Services, func(name string) bool { return shard.Service(name) == shard.Service(op.Service) })
 	})
 }
@@ -116,7 +136,7 @@ func (p *plan) readKept(kept []byte) (commit, error) {
 	if err != nil {
 		return commit{}, &api.UnknownError{Err: fmt.Errorf("what is kept under the key cannot be read: %w", err)}
 	}
-	if p.differsFrom(record) {
+	if !p.isRepair() && p.differsFrom(record) {
 		return commit{}, &api.UnknownError{Err: fmt.Errorf("%w, in transaction %s", api.ErrKeyReused, api.ID(id.Bytes()))}
 	}
 	return commit{Result: api.Result{ID: id.Bytes(), Values: record.Values, Repeated: true}, services: record.Services, whole: record.Whole}, nil

@@ -28,7 +28,7 @@ func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 			return last.commit, nil
 		}
 		p.watch.endTry(last.ID, err)
-		if strayed(err) || retries+1 == MaxTries || ctx.Err() != nil {
+		if strayed(err) || isUnapplied(err) || retries+1 == MaxTries || ctx.Err() != nil {
 			return last.commit, err
 		}
 		group := protocol.IDFromBytes(last.ID).Epoch.Series.Group()

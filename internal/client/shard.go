@@ -48,7 +48,7 @@ func (c *Client) beginPlaced(ctx context.Context, ops []protocol.Op, slots []sha
 
 // locateKey finds the shard that keeps a plan's idempotency key. A service that is not known to have shards is not asked.
 func (c *Client) locateKey(ctx context.Context, p *plan) {
-	if p.keyed && c.conn.Routes.Has(shard.Service(p.keyService)) {
+	if p.keyed && !p.isRepair() && c.conn.Routes.Has(shard.Service(p.keyService)) {
 		p.keyService = c.conn.Routes.ShardOf(ctx, p.keyService, routes.KeySlot(p.keyService, p.key))
 	}
 }

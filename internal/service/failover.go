@@ -78,7 +78,11 @@ const unchecked = math.MaxUint64
 // noteChecked ends a turn.
 func (p *Participant) noteChecked() {
 	f := &p.failovers
-	if may := p.machine.MayBegin(); !f.mayBegin.Swap(may) && may && p.verdicts != nil {
+	may := p.machine.MayBegin()
+	if may && !f.mayBegin.Load() {
+		p.beginMending()
+	}
+	if !f.mayBegin.Swap(may) && may && p.verdicts != nil {
 		p.verdicts.LacksNothing(p.host.Services)
 	}
 	p.host.storeSilent.Store(p.machine.StoreIsSilent())

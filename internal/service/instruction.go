@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	crand "crypto/rand"
 	"errors"
@@ -71,14 +70,23 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 	if err != nil {
 		return "", err
 	}
-	if stamp := h.p.sharding.StampNow(); in.Whole || in.Key != "" || in.Lasting || shards != nil || stamp != nil {
+	lates := w.Lates()
+	if stamp := h.p.sharding.StampNow(); lates != nil || in.Whole || in.Key != "" || in.KeyCopy != nil || in.Lasting || shards != nil || stamp != nil {
 		h.handling.Store(req.Part, w)
 		defer h.handling.Delete(req.Part)
 		work, err := h.begin(ctx, w, req.Part.Service, api.WorkInfo{Name: in.Name, Client: client, Priority: req.Priority, First: true})
 		if err != nil {
 			return "", err
 		}
+		for _, late := range lates {
+			if err := late(ctx, work, protocol.IDFromBytes(req.Tx)); err != nil {
+				return "", err
+			}
+		}
 		if result, err = h.complete(ctx, work, req, client, in); err != nil {
+			return "", err
+		}
+		if err := keepKeyCopy(ctx, work, req.Part, client, in.KeyCopy); err != nil {
 			return "", err
 		}
 		if err := h.keepShardList(ctx, work, req.Part, shards); err != nil {
@@ -124,10 +132,18 @@ func (h *Host) complete(ctx context.Context, work api.Work, req api.Request, cli
 	}
 	kept := slices.Concat(req.Tx[:], in.Record)
 	// If any service keeps a result then all do, so that a client can tell from the id that one has expired.
-	if _, record, err := steps.DecodeKept(kept); err == nil && (record.Whole > 0 || in.Lasting) && !in.Whole {
+	_, first, err := steps.DecodeKept(kept)
+	if err == nil && (first.Whole > 0 || in.Lasting) && !in.Whole {
 		if err := h.claimAnew(ctx, work, resultKey(req.Part), nil); err != nil {
 			return "", err
 		}
+	}
+	if lost, is := repairOf(req.Part.Service, in.Key); is {
+		value, _ := api.ResultInVote(result)
+		if err == nil {
+			err = h.completeRepair(ctx, work, lost, client, value, first)
+		}
+		return result, err
 	}
 	_, record := h.keyClaims(req.Part.Service, in.Key)
 	return result, h.claimAnew(ctx, work, record, kept)
@@ -156,13 +172,19 @@ func (h *Host) Evict(part api.Part) bool {
 // reserve claims a key in some work, or returns the record of the try that has committed it. The first claim holds
 // the name of the client. A key is the same for all clients, so that it never commits twice, but its record is that client's.
 func (h *Host) reserve(ctx context.Context, work api.Work, service, key, client string) (kept []byte, taken bool, err error) {
+	if lost, is := repairOf(service, key); is {
+		return h.reserveRepair(ctx, work, lost)
+	}
 	first, record := h.keyClaims(service, key)
 	if err := h.p.sharding.Fence(ctx, work, shard.OfHash(first)); err != nil {
 		return nil, false, err
 	}
 	owner, taken, err := work.Claim(ctx, first, []byte(api.OwnedBy+client))
-	if !taken {
-		return nil, false, cmp.Or(err, h.p.failovers.vouch())
+	if err != nil {
+		return nil, false, err
+	} else if !taken {
+		kept, err = h.vouchForKey(ctx, service)
+		return kept, false, err
 	}
 	if !h.maySee(client, owner) {
 		return nil, false, errAnothersKey

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	crand "crypto/rand"
 	"errors"
@@ -17,7 +18,10 @@ import (
 func (h *Host) query(key steps.Key, r steps.Request, route steps.Route) {
 	switch q := h.queries.Start(h.now(), key, r, route); {
 	case q == nil:
-	case r.Kind == steps.Check:
+	case r.Kind == steps.Operate:
+		body := bytes.Clone(r.Data)
+		h.spawn(func() { h.answerOperator(q, key.Service, body) })
+	case r.Kind == steps.Check || r.Kind == steps.FindCopy:
 		place := new(steps.Place)
 		if r.Slot == shard.None && !h.rooms.Take(place, key, true) {
 			h.machine.Respond(h.queries.End(q), steps.Failed(steps.WhyNoRoom(key.Service)))
@@ -34,7 +38,7 @@ func (h *Host) query(key steps.Key, r steps.Request, route steps.Route) {
 
 // check answers whether a key has been committed, unless a try has it reserved.
 func (h *Host) check(q *steps.Query, service, key string, slot shard.Slot) {
-	reply, err := h.lookUp(q.Client, service, key, slot)
+	reply, err := h.lookUp(q, service, key, slot)
 	switch route := h.queries.End(q); {
 	case err == nil:
 		h.respond(route, reply.Encode())
@@ -49,9 +53,14 @@ func (h *Host) check(q *steps.Query, service, key string, slot shard.Slot) {
 	}
 }
 
-func (h *Host) lookUp(client, service, key string, slot shard.Slot) (steps.Reply, error) {
-	if slot == shard.Control {
+func (h *Host) lookUp(q *steps.Query, service, key string, slot shard.Slot) (steps.Reply, error) {
+	client := q.Client
+	if q.Kind == steps.FindCopy {
+		return h.tellKeyCopy(service, keyCopy(key), client)
+	} else if slot == shard.Control {
 		return h.tellTable(key)
+	} else if lost, is := repairOf(service, key); is {
+		return h.findRepair(lost)
 	}
 	return h.read(client, service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
 		switch slot {
@@ -135,10 +144,9 @@ func (h *Host) answerApplied(q *steps.Query) {
 	defer cancel()
 	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, publicPart(q.Part)) })
 	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
-	if forgotten := errors.Is(err, api.ErrForgotten); (err == nil && q.Kind == steps.Fetch || forgotten) && h.store != nil {
-		reply, err = h.readResult(q)
-		if forgotten && err == nil && !reply.Found { // a result is committed with its part, and outlasts the receipt
-			err = api.ErrForgotten
+	if missing := err; (err == nil && q.Kind == steps.Fetch || h.mayHaveResult(missing)) && h.store != nil {
+		if reply, err = h.readResult(q); err == nil && !reply.Found {
+			err = missing
 		}
 	}
 	if err == nil && !q.Fresh {

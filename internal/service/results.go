@@ -24,6 +24,11 @@ func (h *Host) keepResult(ctx context.Context, work api.Work, part api.Part, cli
 	return h.claimAnew(ctx, work, api.OwnerKey(key), []byte(client))
 }
 
+// mayHaveResult takes an error of Confirm. A result is committed with its part, and outlasts the receipt. A repair leaves one too.
+func (h *Host) mayHaveResult(err error) bool {
+	return errors.Is(err, api.ErrForgotten) || errors.Is(err, api.ErrLost) && h.p.restores.possible.Load()
+}
+
 // readResult says whether a query's part has a result. It gives the value only to a fetch, and only by its owner.
 func (h *Host) readResult(q *steps.Query) (steps.Reply, error) {
 	key := resultKey(publicPart(q.Part))

@@ -61,7 +61,8 @@ func (p *Participant) tellTrouble(now protocol.Time) {
 	} else if !p.machine.MayBegin() {
 		report.StoreError = p.machine.Awaits()
 	}
-	troubled := len(parts) > 0 || report.StoreError != ""
+	report.Restored = p.unmendedServices()
+	troubled := len(parts) > 0 || report.StoreError != "" || len(report.Restored) > 0
 	if troubled || t.told {
 		for _, to := range p.host.machine.Audience {
 			p.node.Send(to, report)

@@ -20,6 +20,7 @@ import (
 //	record       whole(1) list of services(text), list of name(text) value(text)
 //
 // A request or an instruction that has a slot begins with a zero byte and slot(2), which a release without shards refuses.
+// An empty key is followed by the copy of another service's, which 3970b333 passes over.
 // Records are kept in stores, so their format must stay readable.
 const (
 	flagFailed = 1 << iota
@@ -78,7 +79,7 @@ func (r Request) Encode() []byte {
 func DecodeRequest(b []byte) (Request, error) {
 	d := decoder{rest: b}
 	r := Request{Slot: d.slot(), Kind: Kind(d.byte()), First: d.byte()&flagFirst != 0, Name: Name(d.fixed(16)), Priority: d.uint64(), After: Opening(d.uint64())}
-	d.require(r.Kind >= Step && r.Kind <= Fetch)
+	d.require(r.Kind >= Step && r.Kind <= FindCopy || r.Kind == Operate)
 	d.require(r.Kind != Await && r.Kind != Fetch || len(d.rest) == len(protocol.ID{}.Bytes()))
 	r.Data = d.rest
 	return r, d.err
@@ -132,16 +133,20 @@ func DecodeReply(b []byte) (Reply, error) {
 func (in Instruction) Encode() []byte { return in.appendTo(make([]byte, 0, in.room())) }
 
 // room is about how many bytes the instruction takes.
-func (in *Instruction) room() int { return 35 + len(in.Key) + len(in.Record) + len(in.Payload) }
+func (in *Instruction) room() int {
+	return 35 + len(in.Key) + len(in.Record) + len(in.KeyCopy) + len(in.Payload)
+}
 
 func (in *Instruction) appendTo(b []byte) []byte {
 	b = appendSlot(b, in.Slot)
-	b = append(b, flag(flagWhole, in.Whole)|flag(flagOpening, in.Opening != 0)|flag(flagKey, in.Key != "")|flag(flagNoResult, in.NoResult)|flag(flagLasting, in.Lasting))
+	b = append(b, flag(flagWhole, in.Whole)|flag(flagOpening, in.Opening != 0)|flag(flagKey, in.Key != "" || in.KeyCopy != nil)|flag(flagNoResult, in.NoResult)|flag(flagLasting, in.Lasting))
 	if in.Opening != 0 {
 		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(append(b, in.Name[:]...), uint64(in.Opening)), uint64(in.Calls))
 	}
 	if in.Key != "" {
 		b = appendText(appendText(b, in.Key), in.Record)
+	} else if in.KeyCopy != nil {
+		b = appendText(appendText(b, ""), in.KeyCopy)
 	}
 	return append(b, in.Payload...)
 }
@@ -155,7 +160,11 @@ func DecodeInstruction(b []byte) (Instruction, error) {
 		in.Name, in.Opening, in.Calls = Name(d.fixed(16)), Opening(d.uint64()), d.count()
 	}
 	if flags&flagKey != 0 {
-		in.Key, in.Record = string(d.text()), d.text()
+		if in.Key = string(d.text()); in.Key != "" {
+			in.Record = d.text()
+		} else {
+			in.KeyCopy = d.text()
+		}
 	}
 	d.require(in.Opening != 0 || in.Whole && in.Key == "")
 	in.Payload = d.rest
@@ -177,13 +186,19 @@ func KeyIn(instruction []byte) []byte {
 	return d.text()
 }
 
+// requestName is the value that has a Run's fingerprint. A client of 3970b333 takes it for one more result.
+const requestName = "\x00fingerprint"
+
 // Encode returns the record's bytes.
 func (r Record) Encode() []byte {
 	b := binary.AppendUvarint([]byte{byte(r.Whole)}, uint64(len(r.Services)))
 	for _, service := range r.Services {
 		b = appendText(b, service)
 	}
-	if r.Request != nil {
+	if r.Request != nil && r.Whole == 0 {
+		r.Values = maps.Collect(maps.All(r.Values))
+		r.Values[requestName] = r.Request
+	} else if r.Request != nil {
 		// It goes as a value of the first service, and then an empty one. So a client that does not know of it reads no more than that service's result.
 		return appendText(appendText(appendText(appendText(append(b, 2), r.Services[0]), r.Request), r.Services[0]), "")
 	}
@@ -205,9 +220,9 @@ func DecodeKept(b []byte) (protocol.ID, Record, error) {
 		r.Services = append(r.Services, service)
 	}
 	for n := d.count(); n > 0 && d.err == nil; n-- {
-		if name, value := string(d.text()), d.text(); r.Whole > 0 && len(r.Services) > 0 && name == r.Services[0] && n == 2 {
+		if name, value := string(d.text()), d.text(); r.Whole > 0 && len(r.Services) > 0 && name == r.Services[0] && n == 2 || name == requestName {
 			r.Request = value
-		} else if r.Request == nil {
+		} else if r.Request == nil || r.Whole == 0 {
 			r.Values[name] = value
 		}
 	}

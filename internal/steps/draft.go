@@ -50,9 +50,14 @@ func (d *Draft) Place(slots []shard.Slot, results bool) {
 	}
 }
 
-// SetKey has the service that has reserved a key keep a record under it.
+// SetKey has the service that has reserved a key keep a record under it. The others keep a copy of the key, if they have room.
 func (d *Draft) SetKey(service, key string, record Record) {
 	i := d.index(service)
+	for other, hash := 0, CopyOfKey(service, key); other < len(d.instructions); other++ {
+		if in := &d.instructions[other]; other != i && in.room()+len(hash)+2 <= protocol.MaxPayloadBytes {
+			in.KeyCopy = hash
+		}
+	}
 	d.instructions[i].Key, d.instructions[i].Record = key, record.Encode()
 }
 

@@ -30,12 +30,15 @@ type Kind uint8
 
 // The kinds.
 const (
-	Step    Kind = iota + 1 // run the handler within the work; Data is the payload
-	Reserve                 // claim an idempotency key within the work; Data is the key
-	Release                 // discard the work
-	Check                   // say what was committed under the key in Data, once no try has it reserved
-	Await                   // answer once the part of the transaction whose id is Data is applied
-	Fetch                   // the same, and with the result that the part has kept
+	Step     Kind = iota + 1 // run the handler within the work; Data is the payload
+	Reserve                  // claim an idempotency key within the work; Data is the key
+	Release                  // discard the work
+	Check                    // say what was committed under the key in Data, once no try has it reserved
+	Await                    // answer once the part of the transaction whose id is Data is applied
+	Fetch                    // the same, and with the result that the part has kept
+	FindCopy                 // say in which transaction the key has committed whose [CopyOfKey] is Data
+
+	Operate Kind = protocol.OperatorsQuestion // Data is a question of package loss, which only an admin may ask
 )
 
 // WhatIsHeld is the kind of an operator's request, which has no body.
@@ -84,6 +87,9 @@ type Instruction struct {
 	// Key, if not empty, was reserved in the work. The service keeps the id and the Record under it.
 	Key    string
 	Record []byte
+
+	// KeyCopy is the [CopyOfKey] of a key that another service keeps. The service keeps the id under it.
+	KeyCopy []byte
 }
 
 // A Record is what a second try with the same key is told of the first.
@@ -91,7 +97,7 @@ type Record struct {
 	Services []string
 	Whole    int               // so many of them, the first, keep their own results
 	Values   map[string][]byte // only if none is whole
-	Request  []byte            // only if some are: the digest of their operations, which 9d016a19 did not keep
+	Request  []byte            // the digest of the caller's fingerprint, or else of the whole operations, which 9d016a19 did not keep
 }
 
 // NoRecord begins the reason of a service that does not confirm a part. The cause is Failed if it would still have had

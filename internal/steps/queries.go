@@ -65,7 +65,7 @@ func (qs *Queries) Start(now protocol.Time, key Key, r Request, route Route) *Qu
 		return nil
 	}
 	q := &Query{Client: key.Client, Kind: r.Kind, Fresh: r.First, tag: route.Tag, route: route, began: now}
-	if r.Kind != Check {
+	if r.Kind == Await || r.Kind == Fetch {
 		q.Part = protocol.Part{ID: protocol.IDFromBytes([protocol.IDBytes]byte(r.Data)), Service: key.Service}
 	}
 	qs.byID[id] = q

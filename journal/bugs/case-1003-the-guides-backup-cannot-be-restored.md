@@ -7,7 +7,7 @@
 **Fix.** The recipe replays no log. It begins a dump of each database in the pause, which ends once each has its snapshot.
 To keep the replay on such a dump was rejected, since a crash of MariaDB spoils the log too ([case-1010](case-1010-a-crash-spoils-the-binary-log.md)).
 
-**Cost.** Each point to restore to is a whole dump.
+**Cost.** In MariaDB, each point to restore to is a whole dump. MySQL has since got a recipe that replays its log onto a dump from a pause, which `TestARestoredStoreIsRepairedToWholeBooks` runs from the page.
 
 **Test.** `TestTheGuidesBackupRestoresToBooksThatAgree` runs the page's own commands on PostgreSQL, MariaDB and MySQL, under load, with crashes before and after the backup.
 The search's scripts follow the old recipe, so this test takes their place.

@@ -183,6 +183,9 @@ func (c *checker) checkReturn(e event, commits []*transaction) {
 		return
 	}
 	c.counts["returned "+e.Result]++
+	if resultLost && e.Repeated && c.keyGivenUpBy(winner, e.At) {
+		c.counts[lostKeysRetried]++
+	}
 	if winner != nil && e.At-winner.Since < c.keysKept && !resultLost {
 		if e.Cause == expired || e.Result == expired {
 			c.fail(resultKept, winner.Tx, "%s was told that it had expired when it was %v old", e.Node, e.At-winner.Since)

@@ -9,10 +9,11 @@ import (
 
 // What is excused when a store has gone back in time. Each is counted, and none is an outcome.
 const (
-	forgottenParts = "parts that a store forgot"
-	excusedVetoes  = "waits for an acceptor because a store contradicted itself"
-	lostKeys       = "keys that committed again after an operator had given them up"
-	keptParts      = "parts restored after the retention"
+	forgottenParts  = "parts that a store forgot"
+	excusedVetoes   = "waits for an acceptor because a store contradicted itself"
+	lostKeysRetried = "repeats of a key that an operator had given up"
+	lostKeys        = "keys that committed again after an operator had given them up"
+	keptParts       = "parts restored after the retention"
 )
 
 // forgot reports whether a service's store went back to before its vote, some time after it was asked.

@@ -43,7 +43,7 @@ var restoreScenarios = []scenario{
 }
 
 func retryingKeys(s settings) settings {
-	s.Habits.Bookings, s.Habits.RetriedKeys, s.MustSee = true, true, []string{lossesRefused, lostKeys, "keys repeated"}
+	s.Habits.Bookings, s.Habits.RetriedKeys, s.MustSee = true, true, []string{lossesRefused, lostKeysRetried, "keys repeated"}
 	return s
 }
 

@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/ops/lost"
+	"github.com/keelwright/keelwright/internal/printable"
+	"github.com/keelwright/keelwright/internal/shard"
+)
+
+func lostCommand() *cobra.Command {
+	var (
+		flags  adminFlags
+		settle settlement
+	)
+	cmd := &cobra.Command{
+		Use:   "lost SERVICE",
+		Short: "List the commits that a restored store lacks",
+		Long: `Compare a restored store, or each of a service's shards, with the commits that the acceptors
+keep. Run it as soon as the service is up again, since they keep each only for the retention.
+The list is then saved in the store, and stays until each part has been repaired by the
+application, or settled here. If the list may be incomplete, it says for which time and why.
+
+The exit status is 0 only if nothing is left to repair, and the list is complete.`,
+		Example: `  keelwright lost vessel --profile prod/admin.toml
+  keelwright lost vessel --json | jq -r '.lost[].key'
+  keelwright lost vessel --settle "$id"`,
+		Args: oneArgument("the service's name"),
+		RunE: flags.withOperator(func(cmd *cobra.Command, o *lost.Operator) error {
+			stores, err := o.Stores(cmd.Flags().Arg(0))
+			if err != nil {
+				return err
+			}
+			var lists []*lost.List
+			for _, store := range stores {
+				l, err := o.List(cmd.Context(), store)
+				if err != nil {
+					return err
+				}
+				lists = append(lists, l)
+			}
+			if err := settle.apply(cmd.Context(), o, lists); err != nil {
+				return err
+			}
+			report := newLostReport(lists)
+			if !flags.asJSON {
+				report.print(cmd.OutOrStdout(), lists)
+			} else if err := printJSON(cmd.OutOrStdout(), report); err != nil {
+				return err
+			}
+			if len(report.Lost) > 0 || !report.Complete {
+				return errors.New("the books are not whole yet: see docs/guides/restoring.md")
+			}
+			return nil
+		}),
+	}
+	flags.register(cmd)
+	cmd.Flags().Func("settle", "mark the part of this transaction `ID` as needing no repair; may be repeated", func(text string) error {
+		id, err := keelwright.ParseID(text)
+		settle.ids = append(settle.ids, id)
+		return err
+	})
+	cmd.Flags().BoolVar(&settle.unknown, "settle-unknown", false, "say that you have dealt with the times for which the list may be incomplete")
+	cmd.Flags().BoolVar(&settle.all, "settle-all", false, "settle those times, and every part that is left")
+	return cmd
+}
+
+// withOperator is like withClient, for a command that asks services too.
+func (f *adminFlags) withOperator(run func(*cobra.Command, *lost.Operator) error) runE {
+	return f.withClient(func(cmd *cobra.Command, client *admin.Client) error {
+		o, err := lost.Connect(cmd.Context(), client)
+		if err != nil {
+			return err
+		}
+		defer o.Close()
+		o.Progress = func(line string) { fmt.Fprintln(cmd.ErrOrStderr(), line) }
+		return run(cmd, o)
+	})
+}
+
+// A settlement is an operator's word that some losses need no repair.
+type settlement struct {
+	ids          []keelwright.ID
+	unknown, all bool
+}
+
+func (s settlement) apply(ctx context.Context, o *lost.Operator, lists []*lost.List) (err error) {
+	lacks := func(l *lost.List, id keelwright.ID) bool {
+		return slices.ContainsFunc(l.Parts, func(p loss.Part) bool { return p.ID == id })
+	}
+	for _, id := range s.ids {
+		if !slices.ContainsFunc(lists, func(l *lost.List) bool { return lacks(l, id) }) {
+			return fmt.Errorf("%v is not on the list, so nothing was settled", id)
+		}
+	}
+	for _, l := range lists {
+		if ids := slices.DeleteFunc(slices.Clone(s.ids), func(id keelwright.ID) bool { return !lacks(l, id) }); s.all {
+			err = errors.Join(err, o.SettleAll(ctx, l))
+		} else if len(ids) > 0 {
+			err = errors.Join(err, o.Settle(ctx, l, ids))
+		}
+		if s.unknown && err == nil {
+			err = o.SettleGaps(ctx, l)
+		}
+	}
+	return err
+}
+
+type lostReport struct {
+	Complete bool       `json:"complete"` // the stores lack nothing else
+	Lost     []lostPart `json:"lost"`
+	Unknown  []lostGap  `json:"unknown"`
+	Repaired int        `json:"repaired"`
+	Settled  int        `json:"settled"`
+}
+
+type lostPart struct {
+	ID         keelwright.ID `json:"id"`
+	Store      string        `json:"store"`
+	Time       time.Time     `json:"time,omitzero"`
+	Client     string        `json:"client,omitempty"`
+	Others     []string      `json:"other_services"`
+	Key        string        `json:"key,omitempty"`
+	KeyService string        `json:"key_service,omitempty"`
+	RepairKey  string        `json:"repair_key"`
+}
+
+type lostGap struct {
+	Store string `json:"store"`
+	lost.Gap
+}
+
+func newLostReport(lists []*lost.List) lostReport {
+	r := lostReport{Lost: []lostPart{}, Unknown: []lostGap{}}
+	for _, l := range lists {
+		for _, p := range l.Parts {
+			switch p.State {
+			case loss.WasRepaired:
+				r.Repaired++
+			case loss.WasSettled:
+				r.Settled++
+			default:
+				others := slices.DeleteFunc(slices.Clone(p.Services), func(name string) bool { return name == l.Store })
+				r.Lost = append(r.Lost, lostPart{p.ID, l.Store, p.Time, p.Client, others, string(p.Key), shard.Service(p.KeyService), loss.RepairKey(p.ID)})
+			}
+		}
+		for _, g := range l.Gaps {
+			r.Unknown = append(r.Unknown, lostGap{l.Store, g})
+		}
+	}
+	r.Complete = len(r.Unknown) == 0
+	return r
+}
+
+func (r lostReport) print(w io.Writer, lists []*lost.List) {
+	if len(r.Lost) > 0 {
+		t := newTable(w)
+		t.row("TRANSACTION", "STORE", "TIME (UTC)", "CLIENT", "OTHER SERVICES", "KEY")
+		for _, p := range r.Lost {
+			when := ""
+			if !p.Time.IsZero() {
+				when = p.Time.UTC().Format(time.DateTime)
+			}
+			t.row(p.ID, p.Store, when, printable.String(p.Client), printable.String(list(p.Others)), printable.String(p.Key))
+		}
+		t.Flush()
+		fmt.Fprintln(w)
+	}
+	for _, l := range lists {
+		if l.Restored.IsZero() {
+			fmt.Fprintf(w, "%s has not been restored, and lacks nothing.\n", l.Store)
+			continue
+		}
+		fmt.Fprintf(w, "%s was restored at %s UTC. Of its %d lost parts, %d are left to repair or settle.\n", l.Store, l.Restored.Format(time.DateTime), len(l.Parts), len(l.Left()))
+		for _, g := range l.Gaps {
+			fmt.Fprintf(w, "It may also lack commits %v.\n", g)
+		}
+		if len(l.Gaps) == 0 {
+			fmt.Fprintln(w, "The list is complete, but for any time that an operator has settled.")
+		} else {
+			fmt.Fprintln(w, "If running this again does not help, compare the services' data for that time, and then give --settle-unknown.")
+		}
+		if !l.Kept && !l.IsWhole() {
+			fmt.Fprintln(w, "Its store cannot keep this list, so save it. Repair the data by hand, and then give --settle-all.")
+		}
+		if slices.ContainsFunc(l.Left(), func(p loss.Part) bool { return p.Client == shard.Mover || len(lists) > 1 && p.Client == "" }) {
+			fmt.Fprintln(w, "Slots may have moved since the copy, and have taken some of these changes to another shard. Look there before you repair one.")
+		}
+	}
+}

@@ -1,0 +1,72 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// Repair is described at the root package's.
+func Repair(service string, lost api.ID) TxOption { return Key(service, loss.RepairKey(lost)) }
+
+// isRepair is true of a key that belongs to one store, and to no slot or client.
+func (p *plan) isRepair() bool { return p.keyed && loss.IsRepair(p.key) }
+
+// noteReached remembers the services of a keyed try, which may have copies of its key.
+func (p *plan) noteReached(tally steps.Tally) {
+	note := func(service string) {
+		if service != "" && !slices.Contains(p.reached, service) {
+			p.reached = append(p.reached, service)
+		}
+	}
+	note(p.keyService)
+	for _, op := range p.ops {
+		note(op.Service)
+	}
+	for _, r := range tally.Receipts {
+		note(r.Service)
+	}
+	if why := tally.Failure; why != nil && why.Cause != protocol.Invalid {
+		note(why.Service)
+	}
+}
+
+// checkCopies follows a restored store's word that a key is free. It returns nil if no service of the tries knows better.
+func (c *Client) checkCopies(ctx context.Context, p *plan) (commit, error) {
+	p.noteReached(steps.Tally{})
+	for _, service := range p.reached {
+		reply, err := c.conn.Request(ctx, steps.Outgoing{
+			Service: service, MaxWait: api.Lease, Request: steps.Request{Kind: steps.FindCopy, Data: steps.CopyOfKey(p.keyService, p.key)},
+		})
+		switch why := reply.Failure; {
+		case err == nil && why != nil && why.Cause == protocol.Invalid: // its store, or its release, keeps no copies
+		case err == nil && why != nil:
+			err = textOf(why)
+			fallthrough
+		case err != nil:
+			return commit{}, &api.UnknownError{Err: fmt.Errorf("%s has been restored, and %s did not say whether the key had committed before that: %w", p.keyService, service, err)}
+		case reply.Found && len(reply.Value) != len(api.ID{}):
+			return commit{}, &api.UnknownError{Err: errors.New("a client of another name has committed under this key, so this try has applied nothing")}
+		case reply.Found:
+			lost := &api.UnappliedError{ID: api.ID(reply.Value), Services: []string{p.keyService},
+				Err: fmt.Errorf("%w: its store has been restored, and has lost the key with its part. This try has applied nothing. See `keelwright lost %s`", api.ErrLost, p.keyService)}
+			api.MarkKeyed(lost)
+			return commit{Result: api.Result{ID: lost.ID, Repeated: true}}, lost
+		}
+	}
+	return commit{}, nil
+}
+
+// isUnapplied is true of the error of checkCopies, and not of a function's own error that wraps one.
+func isUnapplied(err error) bool {
+	_, is := err.(*api.UnappliedError)
+	return is
+}

@@ -1,0 +1,115 @@
+// Package loss is what an operator's commands and a service say to each other about a restored store, and about keys.
+// A [Question] and its [Answer] travel as JSON, in a request that an acceptor passes on. None has a payload or a result.
+//
+// A restore is repaired in three stages, and journal/whole-books.md has the reasons:
+//
+//  1. The service notes in its store that an operator has accepted a loss, and from then on reports that.
+//  2. `keelwright lost` reads the service's commits from the acceptors, asks which the store lacks, and saves those in it.
+//  3. Each is repaired by a transaction that has [RepairKey] as its key, or is settled by an operator.
+package loss
+
+import (
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/api"
+)
+
+const repairPrefix = "keelwright/repair/"
+
+// RepairKey is the idempotency key of the work that makes up for a lost part.
+func RepairKey(lost api.ID) string { return repairPrefix + lost.String() }
+
+// IsRepair reports whether a key is meant as one of those.
+func IsRepair(key string) bool { return strings.HasPrefix(key, repairPrefix) }
+
+// Repaired is the inverse of [RepairKey].
+func Repaired(key string) (api.ID, error) { return api.ParseID(strings.TrimPrefix(key, repairPrefix)) }
+
+// A Part is a commit that a store lacks. Stores keep it in this form.
+type Part struct {
+	ID         api.ID    `json:"id"`
+	Time       time.Time `json:"time,omitzero"` // when its epoch began, which is a little before it committed
+	Client     string    `json:"client,omitempty"`
+	Services   []string  `json:"services"` // all of them, with the one that lacks it
+	Key        []byte    `json:"key,omitempty"`
+	KeyService string    `json:"key_service,omitempty"`
+	State      State     `json:"state,omitempty"`
+}
+
+// A State is what has been done about a lost part.
+type State string
+
+// The states. The last two are final.
+const (
+	Lost        State = "lost"
+	WasRepaired State = "repaired"
+	WasSettled  State = "settled"
+)
+
+// A Verb is what a [Question] asks.
+type Verb string
+
+// The verbs. Each may be repeated.
+const (
+	Describe   Verb = "describe" // only the [Restore], which every answer has
+	Sift       Verb = "sift"     // a [Finding] for each of the IDs
+	Save       Verb = "save"     // add the Parts to the store's list
+	Read       Verb = "read"     // one Page of that list, which is empty beyond the last
+	Close      Verb = "close"    // the list has all that will be known of the restore At
+	Settle     Verb = "settle"   // the IDs need no repair
+	FindKey    Verb = "key"      // what has committed under the Key
+	FindCopyOf Verb = "copy"     // likewise, by this service's copy of a Key of the KeyService
+)
+
+// A question has at most so many ids to sift. It has at most so many parts, or ids to settle, and the parts so many bytes.
+const MaxSifted, MaxParts, MaxPartsBytes = 512, 64, 24 << 10
+
+// A Question is an operator's.
+type Question struct {
+	Verb       Verb     `json:"verb"`
+	IDs        []api.ID `json:"ids,omitempty"`
+	Parts      []Part   `json:"parts,omitempty"`
+	Page       int      `json:"page,omitempty"`
+	At         uint32   `json:"at,omitempty"`
+	Key        []byte   `json:"key,omitempty"`
+	KeyService string   `json:"key_service,omitempty"`
+}
+
+// A Finding is what a store knows of a commit in which it had a part.
+type Finding = byte
+
+// The findings.
+const (
+	Has       Finding = 'h' // it holds the part, or has applied it
+	Lacks     Finding = 'l'
+	NoReceipt Finding = 'n' // it lacks it, unless the commit is older than the retention
+)
+
+// A Restore is what a store has noted of the losses that were accepted for it. Times are in seconds since 1970.
+type Restore struct {
+	At     uint32 `json:"at,omitempty"`    // of the latest; 0 if there has been none
+	Since  uint32 `json:"since,omitempty"` // of the earliest whose list was not closed by then
+	Closed bool   `json:"closed,omitempty"`
+}
+
+// An Answer is a service's.
+type Answer struct {
+	Restore   Restore   `json:"restore"`
+	KeepsList bool      `json:"keeps_list,omitempty"`
+	Findings  []Finding `json:"findings,omitempty"`
+	Parts     []Part    `json:"parts,omitempty"`
+	Key       *Key      `json:"key,omitempty"`
+}
+
+// A Key is what one store knows of an idempotency key.
+type Key struct {
+	Committed bool     `json:"committed,omitempty"`
+	ID        api.ID   `json:"id,omitzero"` // unless the record is at another shard
+	Client    string   `json:"client,omitempty"`
+	Services  []string `json:"services,omitempty"`
+
+	Elsewhere bool `json:"elsewhere,omitempty"` // it is a shard, and does not own the key
+	Reserved  bool `json:"reserved,omitempty"`  // a try has it now
+	MayLack   bool `json:"may_lack,omitempty"`  // it is free, but the store has lately been restored
+}

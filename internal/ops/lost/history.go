@@ -1,0 +1,108 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package lost
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/protocol"
+)
+
+// This file reads a service's commits from the acceptors. Each has the rosters of only those that it accepted, and the clients
+// and keys of only those that it coordinated, so all are asked.
+
+// A catalog is the epochs that exist at one moment. A store that was admitted before then can lack a part only in those.
+type catalog struct {
+	sources   []admin.Answer[admin.Epochs]
+	series    []admin.Series
+	retention time.Duration
+}
+
+func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, err error) {
+	answers, layout := o.admin.Epochs(ctx, store), o.admin.Layout()
+	for _, a := range answers {
+		g, _ := layout.Group(a.Group())
+		joined := admin.Count(answers, a.Group(), func(e *admin.Epochs) bool { return e.Joined })
+		if g.Stage != protocol.Retired && joined < o.admin.Majority(a.Group()) {
+			return c, fmt.Errorf("no majority of group %d can list its epochs: start or upgrade its acceptors (%s)", a.Group(), cmp.Or(a.Error, "see `keelwright status`"))
+		}
+	}
+	all := map[protocol.SeriesID]admin.Series{}
+	for _, a := range answers {
+		if a.View == nil {
+			continue
+		}
+		c.sources, c.retention = append(c.sources, a), min(cmp.Or(c.retention, a.View.Retention), a.View.Retention)
+		for _, s := range a.View.Series {
+			x := all[s.ID]
+			all[s.ID] = admin.Series{
+				ID: s.ID, Used: max(x.Used, s.Used), Expired: max(x.Expired, s.Expired), Lost: x.Lost || s.Lost,
+				Dropped: x.Dropped.Plus(s.Dropped), Named: x.Named || s.Named,
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		c.series = append(c.series, all[id])
+	}
+	return c, nil
+}
+
+// An epoch is all that the acceptors in reach know of a service's commits in one.
+type epoch struct {
+	begun   time.Time // zero if none knows
+	commits []admin.Commit
+	unknown int // commits in which the service may have had a part
+}
+
+// readEpochs returns the closed ones among [admin.EpochsPerRequest] epochs. An acceptor that fails is not asked again.
+func (o *Operator) readEpochs(ctx context.Context, c *catalog, store string, from protocol.Epoch) map[uint32]epoch {
+	views := map[uint32][]admin.EpochCommits{}
+	owner := o.admin.Layout().Successor(from.Series.Group(), protocol.Retired)
+	c.sources = slices.DeleteFunc(c.sources, func(a admin.Answer[admin.Epochs]) bool {
+		if a.Group() != from.Series.Group() && a.Group() != owner {
+			return false
+		}
+		commits, err := o.admin.Commits(ctx, a, store, from)
+		for _, e := range commits.Epochs {
+			views[e.Number] = append(views[e.Number], e)
+		}
+		return err != nil
+	})
+	epochs := map[uint32]epoch{}
+	for n, all := range views {
+		epochs[n] = merge(all)
+	}
+	return epochs
+}
+
+func merge(views []admin.EpochCommits) (e epoch) {
+	unknown, index := slices.Clone(views[0].Unknown), map[keelwright.ID]int{}
+	for _, v := range views {
+		if !v.Begun.IsZero() && (e.begun.IsZero() || v.Begun.Before(e.begun)) {
+			e.begun = v.Begun
+		}
+		unknown = unknown[:min(len(unknown), len(v.Unknown))]
+		for i := range unknown {
+			unknown[i] &= v.Unknown[i]
+		}
+		for _, commit := range v.Commits {
+			if i, seen := index[commit.ID]; !seen {
+				index[commit.ID], e.commits = len(e.commits), append(e.commits, commit)
+			} else if commit.Client != "" {
+				e.commits[i] = commit
+			}
+		}
+	}
+	for _, b := range unknown {
+		e.unknown += bits.OnesCount8(b)
+	}
+	return e
+}

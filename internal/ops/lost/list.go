@@ -1,0 +1,155 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package lost
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/loss"
+)
+
+// A List is what one store has lost in all its restores.
+type List struct {
+	Store    string
+	Restored time.Time // the latest time; zero if it never was
+	Parts    []loss.Part
+	Gaps     []Gap
+	// Kept says that the store has the list. Otherwise it is made anew each time, and no single part can be repaired or settled.
+	Kept bool
+
+	restore loss.Restore
+}
+
+// Left returns the parts that are neither repaired nor settled.
+func (l *List) Left() []loss.Part {
+	return slices.DeleteFunc(slices.Clone(l.Parts), func(p loss.Part) bool { return p.State != loss.Lost })
+}
+
+// IsWhole reports whether nothing is left to do.
+func (l *List) IsWhole() bool { return len(l.Gaps) == 0 && len(l.Left()) == 0 }
+
+// List returns a store's list. Until that has no gaps, or they are settled, it first searches the acceptors for more.
+func (o *Operator) List(ctx context.Context, store string) (*List, error) {
+	a, err := o.ask(ctx, store, loss.Question{Verb: loss.Describe})
+	l := &List{Store: store, Kept: a.KeepsList, restore: a.Restore}
+	if err != nil || a.Restore.At == 0 {
+		return l, err
+	}
+	l.Restored = time.Unix(int64(a.Restore.At), 0).UTC()
+	pages, err := o.read(ctx, l)
+	if err != nil || l.restore.Closed {
+		return l, err
+	}
+	s := &search{Operator: o, store: store, restore: l.restore}
+	if err := s.run(ctx); err != nil {
+		return l, err
+	}
+	l.Gaps = s.gaps
+	listed := map[keelwright.ID]bool{}
+	for _, p := range l.Parts {
+		listed[p.ID] = true
+	}
+	found := slices.DeleteFunc(s.lost, func(p loss.Part) bool { return listed[p.ID] })
+	slices.SortStableFunc(found, func(a, b loss.Part) int { return a.Time.Compare(b.Time) })
+	if !l.Kept {
+		for _, p := range found {
+			p.State = loss.Lost
+			l.Parts = append(l.Parts, p)
+		}
+	} else if len(found) > 0 {
+		if err := o.save(ctx, l, pages, found); err != nil {
+			return l, err
+		} else if _, err := o.read(ctx, l); err != nil {
+			return l, err
+		}
+	}
+	if len(l.Gaps) == 0 && (l.Kept || len(found) == 0) {
+		err = o.close(ctx, l)
+	}
+	return l, err
+}
+
+// read takes each part once, since two commands may have saved it at the same time.
+func (o *Operator) read(ctx context.Context, l *List) (pages int, _ error) {
+	l.Parts = nil
+	for seen := map[keelwright.ID]bool{}; ; pages++ {
+		a, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Read, Page: pages})
+		if err != nil || len(a.Parts) == 0 {
+			return pages, err
+		}
+		for _, p := range a.Parts {
+			if !seen[p.ID] {
+				l.Parts, seen[p.ID] = append(l.Parts, p), true
+			}
+		}
+	}
+}
+
+func (o *Operator) save(ctx context.Context, l *List, page int, parts []loss.Part) error {
+	for ; len(parts) > 0; page++ {
+		n := 0
+		for size := 0; n < min(len(parts), loss.MaxParts) && size < loss.MaxPartsBytes; n++ {
+			entry, _ := json.Marshal(parts[n]) // only for its size
+			size += len(entry)
+		}
+		if _, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Save, At: l.restore.At, Page: page, Parts: parts[:n]}); err != nil {
+			return err
+		}
+		parts = parts[n:]
+	}
+	return nil
+}
+
+func (o *Operator) close(ctx context.Context, l *List) error {
+	_, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Close, At: l.restore.At})
+	if err == nil {
+		l.Gaps, l.restore.Closed = nil, true
+	}
+	return err
+}
+
+// Settle marks some parts of a list as needing no repair.
+func (o *Operator) Settle(ctx context.Context, l *List, ids []keelwright.ID) error {
+	if !l.Kept && len(ids) > 0 {
+		return fmt.Errorf("the store of %s cannot keep a list, so it can be settled only as a whole, with --settle-all", l.Store)
+	}
+	for some := range slices.Chunk(ids, loss.MaxParts) {
+		if _, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Settle, At: l.restore.At, IDs: some}); err != nil {
+			return err
+		}
+	}
+	_, err := o.read(ctx, l)
+	return err
+}
+
+// SettleGaps gives up looking for more than a list has.
+func (o *Operator) SettleGaps(ctx context.Context, l *List) error {
+	if len(l.Gaps) == 0 {
+		return nil
+	} else if !l.Kept && len(l.Parts) > 0 {
+		return fmt.Errorf("the store of %s cannot keep a list, so it can be settled only as a whole, with --settle-all", l.Store)
+	}
+	return o.close(ctx, l)
+}
+
+// SettleAll settles every part that is left, and the gaps.
+func (o *Operator) SettleAll(ctx context.Context, l *List) error {
+	if l.IsWhole() {
+		return nil
+	}
+	var ids []keelwright.ID
+	for _, p := range l.Left() {
+		ids = append(ids, p.ID)
+	}
+	if !l.Kept {
+		l.Parts = nil
+	} else if err := o.Settle(ctx, l, ids); err != nil {
+		return err
+	}
+	return o.close(ctx, l)
+}

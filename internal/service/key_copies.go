@@ -1,0 +1,62 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package service
+
+import (
+	"context"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// A key goes back in time with its store. So each other service of a keyed transaction commits a copy with its part: the
+// key's hash, with the id and the client's name. Nobody reads those until the key's store says that it has been restored; see [steps.MayLackKey].
+
+// A keyCopy is what [steps.CopyOfKey] returns.
+type keyCopy []byte
+
+func keyCopyOf(service, key string) keyCopy { return steps.CopyOfKey(service, key) }
+
+// claimAt names the claim, which differs for services that share a store.
+func (c keyCopy) claimAt(service string) api.ClaimKey {
+	return api.NewClaimKey('c', service, string(c))
+}
+
+// keepKeyCopy leaves alone an earlier copy, which has outlasted its key.
+func keepKeyCopy(ctx context.Context, work api.Work, part api.Part, client string, c keyCopy) error {
+	if len(c) == 0 {
+		return nil
+	}
+	_, _, err := work.Claim(ctx, c.claimAt(part.Service), append(part.Tx[:], client...))
+	return err
+}
+
+// readKeyCopy returns the id that a key has committed in, and its client if that is known.
+func (h *Host) readKeyCopy(service string, c keyCopy) (id []byte, client string, err error) {
+	kept, _, err := h.peek(service, c.claimAt(service))
+	if n := len(api.ID{}); len(kept) >= n {
+		return kept[:n], string(kept[n:]), nil
+	} else if err == nil && h.p.failovers.counted.Load() {
+		err = h.p.failovers.vouch()
+	}
+	return nil, "", err
+}
+
+// tellKeyCopy gives the id only to a client that the key's own store would have given it to.
+func (h *Host) tellKeyCopy(service string, c keyCopy, client string) (steps.Reply, error) {
+	id, owner, err := h.readKeyCopy(service, c)
+	if owner != "" && owner != client && !h.p.cfg.SharedKeys {
+		return steps.Reply{Found: true}, nil
+	}
+	return steps.Reply{Found: id != nil, Value: id}, err
+}
+
+// vouchForKey follows a read that has found a key free. It returns what the client is told with that.
+func (h *Host) vouchForKey(ctx context.Context, service string) ([]byte, error) {
+	if err := h.p.failovers.vouch(); err != nil {
+		return nil, err
+	} else if may, err := h.p.mayLackKeys(ctx, service); !may {
+		return nil, err
+	}
+	return []byte(steps.MayLackKey), nil
+}

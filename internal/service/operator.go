@@ -1,0 +1,143 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// This is a service's side of package ops/lost. An operator is never given a result.
+
+// answerOperator gives no answer while a claim is in use or the store is being checked, since the question will come again.
+func (h *Host) answerOperator(q *steps.Query, service string, body []byte) {
+	ctx, cancel := context.WithTimeout(h.p.ctx, time.Minute)
+	defer cancel()
+	var question loss.Question
+	var answer loss.Answer
+	err := json.Unmarshal(body, &question)
+	if err == nil {
+		err = h.p.guard(func() (err error) {
+			answer, err = h.answer(ctx, service, question)
+			return err
+		})
+	}
+	switch route := h.queries.End(q); {
+	case err == nil:
+		value, _ := json.Marshal(answer) // which cannot fail
+		h.respond(route, steps.Reply{Value: value}.Encode())
+	case !errors.Is(err, api.ErrConflict) && !errors.Is(err, api.ErrNoRoom):
+		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Failed, Service: service, Reason: err.Error()}))
+	}
+}
+
+func (h *Host) answer(ctx context.Context, service string, q loss.Question) (a loss.Answer, err error) {
+	if err := h.p.failovers.awaitCheck(ctx); err != nil {
+		return a, err
+	}
+	failovers := h.p.failovers.now()
+	if a.Restore, err = h.p.restoreOf(ctx, service); err != nil {
+		return a, err
+	}
+	if a.KeepsList = h.notebook() != nil; a.Restore.At > 0 {
+		if a.Restore.Closed, err = h.p.hasReached(ctx, closedRestore, service, a.Restore.At); err != nil {
+			return a, err
+		}
+	}
+	if changes := q.Verb == loss.Save || q.Verb == loss.Close || q.Verb == loss.Settle; changes && (q.At == 0 || q.At != a.Restore.At) {
+		return a, errors.New("its store has been restored again meanwhile: run the command again")
+	}
+	switch q.Verb {
+	case loss.Describe:
+	case loss.Sift:
+		a.Findings = make([]loss.Finding, len(q.IDs))
+		_, err = h.p.lacks(len(q.IDs), func(i int) (_ bool, err error) {
+			a.Findings[i], err = h.sift(ctx, api.Part{Tx: q.IDs[i], Service: service})
+			return true, err
+		})
+	case loss.Save:
+		err = h.savePage(ctx, service, q.Page, q.Parts)
+	case loss.Read:
+		a.Parts, err = h.readPage(service, q.Page)
+		for i := 0; i < len(a.Parts) && err == nil; i++ {
+			a.Parts[i].State, err = h.stateOf(api.Part{Tx: a.Parts[i].ID, Service: service})
+		}
+	case loss.Close:
+		err = h.p.raise(ctx, identity.NamedMark(closedRestore+service, q.At))
+	case loss.Settle:
+		err = h.settle(ctx, service, q.IDs)
+	case loss.FindKey:
+		a.Key, err = h.findKey(service, string(q.Key))
+	case loss.FindCopyOf:
+		a.Key, err = h.findKeyCopy(service, keyCopyOf(q.KeyService, string(q.Key)))
+	default:
+		err = fmt.Errorf("its release does not know the question %q: upgrade it", q.Verb)
+	}
+	if err == nil && h.p.failovers.now() != failovers { // so some of the answer may be another server's
+		err = errRechecking
+	}
+	return a, err
+}
+
+// findKey reads as a client does whose tries have failed. It runs no handler, and makes no try fail.
+func (h *Host) findKey(service, key string) (*loss.Key, error) {
+	found := new(loss.Key)
+	if h.store == nil || !h.p.failovers.counted.Load() { // it takes no keys
+		return found, nil
+	}
+	first, record := h.keyClaims(service, key)
+	reply, err := h.read("", service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
+		if service == shard.Service(service) && h.IsShard() { // a key from before the shards has its record here, whoever owns it
+			if kept, has, err := work.Claim(ctx, recordKey(service, key), nil); has || err != nil {
+				owner, _, err2 := work.Claim(ctx, first, nil)
+				found.Committed, found.Client = has, strings.TrimPrefix(string(owner), api.OwnedBy)
+				return kept, has, errors.Join(err, err2)
+			}
+		}
+		if err := h.p.sharding.Fence(ctx, work, shard.OfHash(first)); err != nil {
+			return nil, false, err
+		}
+		owner, taken, err := work.Claim(ctx, first, nil)
+		if !taken && err == nil {
+			doubt, err := h.vouchForKey(ctx, service)
+			found.MayLack = doubt != nil
+			return nil, false, err
+		} else if !taken {
+			found.Reserved = errors.Is(err, api.ErrConflict)
+			return nil, false, err
+		}
+		if found.Committed = true; strings.HasPrefix(string(owner), api.OwnedBy) {
+			found.Client = string(owner[len(api.OwnedBy):])
+		}
+		return work.Claim(ctx, record, nil)
+	})
+	if found.Elsewhere = errors.As(err, new(*shard.Redirect)); found.Elsewhere || found.Reserved {
+		return found, nil
+	}
+	if id, kept, unreadable := steps.DecodeKept(reply.Value); reply.Found && unreadable == nil {
+		found.ID, found.Services = id.Bytes(), kept.Services
+	}
+	return found, err
+}
+
+func (h *Host) findKeyCopy(service string, c keyCopy) (*loss.Key, error) {
+	found := new(loss.Key)
+	if h.store == nil {
+		return found, nil
+	}
+	id, client, err := h.readKeyCopy(service, c)
+	found.Committed, found.Client = id != nil, client
+	copy(found.ID[:], id)
+	return found, err
+}

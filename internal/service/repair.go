@@ -1,0 +1,106 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// A repair is an ordinary transaction whose idempotency key names a lost part. So it is applied once by the rules of any key,
+// from any language. But its claim is kept for good and belongs to no client, and only a part on the store's list has one.
+
+// repairOf returns the part that a key names, if it is a repair's.
+func repairOf(service, key string) (lost api.Part, is bool) {
+	if !loss.IsRepair(key) {
+		return lost, false
+	}
+	id, err := loss.Repaired(key)
+	return api.Part{Tx: id, Service: service}, err == nil
+}
+
+// repairRecord is what a repeat is told, which is only the lost transaction's id.
+func repairRecord(lost api.Part) []byte { return slices.Concat(lost.Tx[:], steps.Record{}.Encode()) }
+
+// reserveRepair is [Host.reserve] for such a key.
+func (h *Host) reserveRepair(ctx context.Context, work api.Work, lost api.Part) (kept []byte, taken bool, err error) {
+	done := repairRecord(lost)
+	if _, taken, err = work.Claim(ctx, repairedKey(lost), done); taken || err != nil {
+		return done, taken, err
+	}
+	if err := h.p.failovers.vouch(); err != nil {
+		return nil, false, err
+	}
+	// These are read in other work, since to claim a key is to keep it.
+	if _, settled, err := h.peek(lost.Service, settledKey(lost)); settled || err != nil {
+		return done, settled, err
+	}
+	if _, listed, err := h.peek(lost.Service, entryKey(lost)); listed || err != nil {
+		return nil, false, err
+	}
+	return nil, false, api.Declined(fmt.Sprintf("the transaction is not among those that `keelwright lost %s` has listed, so it is not applied again", lost.Service))
+}
+
+// findRepair answers a client whose tries have failed.
+func (h *Host) findRepair(lost api.Part) (r steps.Reply, err error) {
+	if _, r.Found, err = h.peek(lost.Service, repairedKey(lost)); !r.Found && err == nil {
+		_, r.Found, err = h.peek(lost.Service, settledKey(lost))
+	}
+	if r.Found {
+		r.Value = repairRecord(lost)
+	} else if err == nil {
+		err = h.p.failovers.vouch()
+	}
+	return r, err
+}
+
+// completeRepair gives the store what the lost part would have left in it: its result, and its key.
+func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part, client string, result []byte, repair steps.Record) error {
+	for _, name := range repair.Services {
+		if shard.Service(name) != shard.Service(lost.Service) {
+			return api.Declined(fmt.Sprintf("a repair may use only the service that lost its part, and this one would apply work at %s again", name))
+		}
+	}
+	listed, _, err := work.Claim(ctx, entryKey(lost), nil)
+	var entry loss.Part
+	if err == nil {
+		err = json.Unmarshal(listed, &entry)
+	}
+	if err != nil {
+		return err
+	}
+	if entry.Client != "" {
+		client = entry.Client
+	}
+	// An Exec's results are with its parts, and a Run's with its key. Either may be repaired by the other.
+	record, own := steps.Record{Services: entry.Services, Values: repair.Values}, shard.Service(lost.Service)
+	if repair.Whole == 0 {
+		result = repair.Values[own]
+	}
+	if api.HasResults(lost.Tx) {
+		record.Whole, record.Values = len(entry.Services), nil
+	} else {
+		record.Values[own], result = result, nil
+	}
+	if err := h.keepResult(ctx, work, lost, client, result); err != nil || entry.KeyService != lost.Service {
+		return err
+	}
+	switch _, taken, err := h.reserve(ctx, work, lost.Service, string(entry.Key), client); {
+	case errors.As(err, new(*shard.Redirect)): // its slot has moved, and the copies still keep it from committing twice
+		return nil
+	case taken || err == errAnothersKey:
+		return api.Declined("the lost transaction's key has committed again since the restore, so settle it in place of a repair")
+	case err != nil:
+		return err
+	}
+	_, key := h.keyClaims(lost.Service, string(entry.Key))
+	return h.claimAnew(ctx, work, key, slices.Concat(lost.Tx[:], record.Encode()))
+}
