@@ -85,6 +85,9 @@ func optionsOf(r *Request) (opts []keelwright.TxOption) {
 	if r.Key != nil {
 		opts = append(opts, keelwright.Key(r.Key.Service, r.Key.Key))
 	}
+	if r.Key != nil && r.Key.Fingerprint != nil {
+		opts = append(opts, keelwright.Fingerprint([]byte(*r.Key.Fingerprint)))
+	}
 	if r.ReadYourWrites {
 		opts = append(opts, keelwright.ReadYourWrites())
 	}

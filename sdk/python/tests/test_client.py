@@ -241,6 +241,17 @@ class Client(Case):
         asyncio.run(main())
         self.assertEqual((len(freed), notes()), (1, []))
 
+    def test_a_fingerprint_tells_a_retry_from_another_request(self) -> None:
+        def book(customer: str) -> keelwright.Result:
+            return self.kw.run(lambda tx: self.vessel.write(tx, customer), key=Key("vessel", order, customer), read_your_writes=True)
+
+        order = str(time.time())
+        self.assertEqual([book("ann").repeated, book("ann").repeated], [False, True])
+        with self.assertRaises(keelwright.UnknownOutcomeError) as raised:
+            book("bob")
+        self.assertTrue(raised.exception.key_reused)
+        self.assertEqual(notes(), ["ann"])
+
 
 class PausedAgent(Case):
     def setUp(self) -> None:

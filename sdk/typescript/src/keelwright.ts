@@ -179,8 +179,8 @@ export class Keelwright {
     if (request.op !== "lookup" && request.op !== "await") checkMayBegin(request.op);
     const { key, readYourWrites, timeoutMs, trace, ...others } = options;
     for (const name in others) throw new TypeError(`${request.op} has no option "${name}"`); // it may be a misspelt key
-    if (key !== undefined && (typeof key?.service !== "string" || typeof key.key !== "string")) {
-      throw new TypeError("key must be { service, key }, both strings");
+    if (key !== undefined && (typeof key?.service !== "string" || typeof key.key !== "string" || typeof (key.fingerprint ?? "") !== "string")) {
+      throw new TypeError("key must be { service, key }, both strings, and perhaps a string as its fingerprint");
     }
     if (timeoutMs !== undefined && !(Number.isInteger(timeoutMs) && timeoutMs > 0)) {
       throw new RangeError(`timeoutMs must be a whole number above 0, and it is ${timeoutMs}`);

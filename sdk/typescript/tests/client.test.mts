@@ -35,6 +35,14 @@ test("another request under a used key says that trying again will not help", as
   await assert.rejects(kw.exec({ vessel: "b" }, options), { name: "UnknownOutcomeError", keyReused: true });
 });
 
+test("a fingerprint tells a run's retry from another request", async () => {
+  await kw.serve({ vessel: (_, tx) => tx.mayDoNothing() });
+  const book = (fingerprint: string) => kw.run((tx) => tx.step("vessel", ""), { key: { service: "vessel", key: "printed", fingerprint } });
+  await book("ann");
+  assert.equal((await book("ann")).repeated, true);
+  await assert.rejects(book("bob"), { name: "UnknownOutcomeError", keyReused: true });
+});
+
 test("close lets a request in progress finish", async () => {
   const closing = new Keelwright({ pool: db });
   let closed!: Promise<void>;

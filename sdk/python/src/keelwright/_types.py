@@ -17,6 +17,8 @@ class Key(NamedTuple):
 
     service: str
     key: str
+    fingerprint: str | None = None
+    """Names the request. A later try with the same key and another fingerprint gets key_reused."""
 
 
 @dataclass(frozen=True)

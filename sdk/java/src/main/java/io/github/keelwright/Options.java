@@ -38,6 +38,19 @@ public final class Options {
   }
 
   /**
+   * Sets an idempotency key, and says which request it is for. A later try with the same key and another
+   * fingerprint applies nothing, and is told that the key was reused.
+   */
+  public Options withKey(String service, String key, String fingerprint) {
+    if (!UTF_8.newEncoder().canEncode(Objects.requireNonNull(fingerprint, "fingerprint"))) {
+      throw new IllegalArgumentException("the fingerprint has an unpaired surrogate, so it is not valid Unicode");
+    }
+    Options keyed = withKey(service, key);
+    ((ObjectNode) keyed.fields.get("key")).put("fingerprint", fingerprint);
+    return keyed;
+  }
+
+  /**
    * Has the request return only once every service has applied its part, so that a read which follows finds it.
    * It is off by default because the request must then ask each service, and wait for its disk. That wait was not
    * measured by itself. Use it when the caller goes on to read what it wrote. See journal/steps.md.

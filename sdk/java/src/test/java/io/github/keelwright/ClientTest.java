@@ -68,6 +68,13 @@ class ClientTest {
   }
 
   @Test
+  void aFingerprintTellsARetryFromAnotherRequest() throws Exception {
+    desk.run(new Options().withKey("billing", "printed", "ann"), t -> {});
+    assertTrue(desk.run(new Options().withKey("billing", "printed", "ann"), t -> {}).repeated());
+    says(UnknownOutcomeException.class, "another request", () -> desk.run(new Options().withKey("billing", "printed", "bob"), t -> {}));
+  }
+
+  @Test
   void badInputGetsAClearError() throws Exception {
     var op = new Op("billing", "");
     says(IOException.class, "absent.sock", () -> Keelwright.connect(Cluster.socket("absent"), Duration.ofMillis(100)));
