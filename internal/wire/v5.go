@@ -14,6 +14,10 @@ import (
 
 // encode5 leaves out a message that version 5 lacks.
 func (c *codec) encode5(m protocol.Message) {
+	if run, ok := m.(protocol.Run); ok {
+		c.runAsProposals(run)
+		return
+	}
 	before := c.end()
 	c.encode(c.to5(m))
 	if c.buf[c.tagAt]&^tagFlags == tagLong && c.buf[c.tagAt+1] > lastTagOf5 {

@@ -52,6 +52,9 @@ func TestWhatTheEarlierReleaseWroteIsPassedOnUnchanged(t *testing.T) {
 // So a disk stays readable for the earlier release unless that would lose something.
 func TestARecordIsInVersion5IfAndOnlyIfThatHasRoomForIt(t *testing.T) {
 	for _, m := range samples {
+		if _, isRun := m.(protocol.Run); isRun {
+			continue // it is saved as its proposals; see run_test.go
+		}
 		whole, _ := decode(record(m))
 		if len(whole) != 1 {
 			t.Fatalf("a %T was saved as %+v", m, whole)

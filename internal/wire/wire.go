@@ -1,6 +1,6 @@
 // Package wire encodes protocol messages, for the network and for the log.
 //
-// An envelope is what one peer is sent in one turn. A log record is an envelope of one message.
+// An envelope is what one peer is sent in one turn. A log record is an envelope of one message, or of the proposals of a [protocol.Run].
 //
 //	envelope  version(1) message...
 //	message   code(1) field...                    on the commit path
@@ -114,7 +114,7 @@ type Decoder struct {
 	c codec
 }
 
-// Decode passes each message to f, up to the first error. Payloads, bodies, keys and rosters refer to
+// Decode passes each message to f, up to the first error. Payloads, bodies, keys, rosters and runs refer to
 // the envelope's bytes; nothing else does.
 func (d *Decoder) Decode(envelope []byte, f func(protocol.Message)) error {
 	_, err := d.DecodeAtMost(envelope, 0, f)

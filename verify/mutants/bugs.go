@@ -21,12 +21,12 @@ const (
 	service   = "internal/service"
 )
 
-var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, leftOutBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs, admissionBugs)
+var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, recoveryBugs, silenceBugs, leftOutBugs, runBugs, evenBugs, stepsBugs, shardBugs, awaitBugs, pauseBugs, shortcutBugs, admissionBugs)
 
 var basicBugs = []bug{
 	// Paxos.
 	{"answer-before-sync", "An acceptor answers before its write is on disk.", []edit{
-		{protocol, "dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, reply: m})", "dl.peers.send(to, m)"},
+		{protocol, "dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, more: int32(transactions - 1), reply: m})\n\tdl.sharing += transactions - 1", "dl.peers.send(to, m)"},
 	}},
 	{"quorum-of-f", "F acceptors make a quorum.", []edit{
 		{protocol, "return a.Intact-a.LeftOut > a.Size/2", "return a.Intact-a.LeftOut >= a.Size/2"},

@@ -97,6 +97,9 @@ func (w *world) ambush(a *acceptor, act func()) {
 	kind := reflect.TypeOf(pick[protocol.Message](w.dice, protocol.Phase1b{}, protocol.Phase2b{}, protocol.Phase2b{}, protocol.Decision{}, protocol.Decision{}))
 	skip, until := pick(w.dice, 0, 0, 1, 4), w.now+2*time.Second
 	a.onHeard = func(m protocol.Message) {
+		if _, ok := m.(protocol.RunAccepted); ok {
+			m = protocol.Phase2b{}
+		}
 		if reflect.TypeOf(m) != kind || w.now > until {
 			return
 		}

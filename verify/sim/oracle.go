@@ -178,7 +178,7 @@ func (w *world) onDurable(a *acceptor, batch []byte) {
 				w.violate("an acceptor keeps its promises", "%s has accepted %s", a.name, show(m))
 			}
 		}))
-		records = records[n+int(length):]
+		records, a.promises.through = records[n+int(length):], max(a.promises.through, index)
 	}
 }
 

@@ -23,12 +23,11 @@ func raise[K comparable](ballots map[K]protocol.Ballot, key K, b protocol.Ballot
 	}
 }
 
-// keptBy takes in the next record, and reports false if it accepts below a promise.
+// keptBy takes in a message of the next record, and reports false if it accepts below a promise.
 func (p *promises) keptBy(index uint64, record protocol.Message) bool {
 	if index <= p.through {
 		return true
 	}
-	p.through = index
 	switch r := record.(type) {
 	case protocol.Phase1a:
 		raise(p.own, r.ID, r.Ballot)

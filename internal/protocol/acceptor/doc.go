@@ -22,6 +22,7 @@
 //	neighbours.go                     that no service's floors hide the loss of another's, in one store
 //	entrust.go                        how those reach the acceptors that the service can ask
 //	validate.go                       that an id certifies its transaction, and who may submit it
+//	runs.go                           how the commits of a turn share their phase 2
 //	gather.go                         how votes are accepted without the coordinator, on long links
 //	durable.go, replay.go             what waits for the log, and what is rebuilt from it
 //	members.go, quorum.go             the group, and how its answers are counted

@@ -20,6 +20,7 @@ type durableLog struct {
 	written      uint64        // index of the last record appended
 	synced       uint64        // index of the last record on disk
 	unsynced     []pendingSync // what waits for the difference, oldest first
+	sharing      int           // how many more transactions those are for than their number
 	waitingSince protocol.Time // when the disk last finished a sync, or was given work while idle
 	syncTime     time.Duration // smoothed
 }
@@ -28,6 +29,7 @@ type durableLog struct {
 type pendingSync struct {
 	index uint64
 	to    protocol.Member
+	more  int32 // transactions than one
 	reply protocol.Message
 	then  func()
 }
@@ -43,13 +45,20 @@ func (dl *durableLog) append(record protocol.Message) {
 // reply answers once everything written so far is on disk. Every answer about our own state
 // goes this way, including one to a repeated request, which writes nothing itself but may
 // report what an earlier request wrote.
-func (dl *durableLog) reply(to protocol.Member, m protocol.Message) {
+func (dl *durableLog) reply(to protocol.Member, m protocol.Message) { dl.replyFor(1, to, m) }
+
+// replyFor is reply for an answer about so many transactions.
+func (dl *durableLog) replyFor(transactions int, to protocol.Member, m protocol.Message) {
 	if dl.synced == dl.written {
 		dl.peers.send(to, m)
 		return
 	}
-	dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, reply: m})
+	dl.unsynced = append(dl.unsynced, pendingSync{index: dl.written, to: to, more: int32(transactions - 1), reply: m})
+	dl.sharing += transactions - 1
 }
+
+// isFull reports whether so much waits for the disk that nothing more should be promised or accepted.
+func (dl *durableLog) isFull() bool { return len(dl.unsynced)+dl.sharing >= maxUnsynced }
 
 // onceSynced does something once everything written so far is on disk.
 func (dl *durableLog) onceSynced(f func()) {
@@ -75,6 +84,7 @@ func (a *Acceptor) Synced(now protocol.Time, index uint64) {
 			p.then()
 		} else {
 			a.peers.send(p.to, p.reply)
+			a.log.sharing -= int(p.more)
 		}
 	}
 	a.log.unsynced = slices.Delete(a.log.unsynced, 0, n)

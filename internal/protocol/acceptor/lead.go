@@ -21,6 +21,9 @@ type leader struct {
 	ledger    *ledger
 	peers     *peers
 	admission *admission
+
+	runs       [4]unsentRun // see runs.go
+	unsentRuns int
 }
 
 // beginPhase starts counting and timing the acceptors' answers anew.

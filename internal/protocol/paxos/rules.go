@@ -39,6 +39,13 @@ func (in *Instances) Judge(d protocol.Digest, p protocol.Proposal) Verdict {
 	return Repeat
 }
 
+// MayAcceptRun reports whether the verdict on a commit of each of some transactions in ballot 0 is sure to be Accept, with room
+// for them all. That is so if nothing has happened to them, or to their epoch.
+func (in *Instances) MayAcceptRun(run []protocol.Digest) bool {
+	hasRoom := in.Weight()+len(run)*protocol.MaxServices/servicesPerWeight < MaxWeight
+	return hasRoom && !in.ClosingBegun() && !slices.ContainsFunc(run, in.Knows)
+}
+
 // MayPromiseClosing reports whether a ballot is above all that was promised for any transaction.
 func (in *Instances) MayPromiseClosing(b protocol.Ballot) bool { return in.promisedForAny().Less(b) }
 
