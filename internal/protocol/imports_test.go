@@ -61,7 +61,7 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		for _, path := range pkg.Imports {
 			rest, inCore := strings.CutPrefix(path, core)
-			excused := slices.Contains(containers, path) && slices.Contains([]string{"participant", "flow/routing"}, filepath.ToSlash(dir))
+			excused := slices.Contains(containers, path) && slices.Contains([]string{"acceptor", "participant", "flow/routing"}, filepath.ToSlash(dir))
 			if inCore && !slices.Contains(allowed, strings.TrimPrefix("."+rest, "./")) || !inCore && impure.MatchString(path) && !excused {
 				t.Errorf("package %s imports %s", dir, path)
 			}

@@ -399,7 +399,7 @@ var recoveryBugs = []bug{
 		{protocol, "s.Closed.Has(n) && (!s.Missing.Has(n) ||", "s.Closed.Has(n) && (true ||"},
 	}},
 	{"never-shelved", "Epochs that cannot close stay in memory.", []edit{
-		{protocol, "return len(e.coordinations) == 0 && e.closing == nil &&", "return false &&"},
+		{protocol, "return e.coordinations.len() == 0 && e.closing == nil &&", "return false &&"},
 	}},
 	{"shelved-epoch-forgets", "An epoch comes back from the archive without its transactions.", []edit{
 		{protocol, "lg.stats.EpochsReloaded++", "r.Transactions = nil"},

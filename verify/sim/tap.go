@@ -111,6 +111,17 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 	}
 	m = t.p.unnoticed(m)
 	vote, isVote := m.(protocol.Vote)
+	if a, ok := t.machine.(*coreacceptor.Acceptor); ok { // as its pipeline would
+		if submit, ok := m.(protocol.Submit); ok {
+			m = coreacceptor.Hash(submit)
+		}
+		if isVote {
+			a.ForeseeVote(from, &vote)
+		} else {
+			a.Foresee(from, m)
+		}
+		a.FetchForeseen()
+	}
 	if r, ok := t.machine.(protocol.VoteReceiver); ok && isVote { // as its node would
 		r.ReceiveVote(now, from, vote)
 	} else {

@@ -12,7 +12,7 @@
 // A mistake can give a wrong answer in those, and in these:
 //
 //	acceptor.go, config.go, env.go    the components, and what they share
-//	coordination.go                   what we keep of each transaction that we coordinate
+//	coordination.go, by_digest.go     what we keep of each transaction that we coordinate
 //	announce.go, ask.go               who is told an outcome, and what follows a question about one
 //	sessions.go, services.go          who is connected, and what each may say
 //	bindings.go                       which store has each service's name

@@ -18,7 +18,7 @@ func (lg *ledger) overdueBelow(s *series) uint32 {
 }
 
 func (lg *ledger) idle(e *epoch) bool {
-	return len(e.coordinations) == 0 && e.closing == nil && lg.now-e.usedAt >= spillAfter && !lg.peers.own().Stalled
+	return e.coordinations.len() == 0 && e.closing == nil && lg.now-e.usedAt >= spillAfter && !lg.peers.own().Stalled
 }
 
 func (lg *ledger) spill(e *epoch) {

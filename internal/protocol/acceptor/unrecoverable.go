@@ -64,7 +64,7 @@ func (s *series) closable() protocol.Ranges { return s.unclosed().Minus(s.lostEp
 func (lg *ledger) inDoubtInLostEpochs(s *series) (n int) {
 	if s.Unrecoverable || s.Incarnations == nil && lg.peers.lostMajority(s) {
 		for _, e := range s.open {
-			for _, c := range e.coordinations {
+			for c := range e.coordinations.all() {
 				// A store that holds a part has its roster. Without one, the question is about a part that the store lacks.
 				held := len(c.Services()) > 0 || lg.now < c.enteredAt+maxHoldersSilence
 				if held && lg.now < c.heldUntil || c.forced != protocol.Undecided {

@@ -18,13 +18,17 @@ const (
 type Hashed struct {
 	protocol.Submit
 	roster    protocol.Roster
+	services  []string
 	certified bool // the id is the one that the transaction has
 }
 
 // Hash returns what [Acceptor.Receive] takes in place of a submission.
-func Hash(m protocol.Submit) Hashed {
-	roster := m.Roster()
-	return Hashed{m, roster, roster.ID(m.ID.Epoch) == m.ID}
+func Hash(m protocol.Submit) *Hashed {
+	roster, services := m.Roster(), make([]string, len(m.Ops))
+	for i, op := range m.Ops {
+		services[i] = op.Service
+	}
+	return &Hashed{m, roster, services, roster.ID(m.ID.Epoch) == m.ID}
 }
 
 // validate checks that a transaction is what its id says, and that its sender may submit it. It appends to parts.

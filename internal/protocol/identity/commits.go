@@ -46,7 +46,18 @@ const commitsPerRecord = protocol.MaxBodyBytes / protocol.IDBytes
 
 // Add adds nothing to a vote or to the log, since the commit's own record rebuilds it.
 func (c *Commits) Add(id protocol.ID, position uint64) {
+	if n := len(c.entries); n == cap(c.entries) {
+		c.entries = slices.Grow(c.entries, n) // append would add a quarter, and copy a long list many times
+	}
 	c.entries = append(c.entries, commit{id: id, position: position, logged: position})
+}
+
+// Next returns where the next will be written, or nil, for an owner that fetches its memory ahead of time.
+func (c *Commits) Next() *protocol.ID {
+	if n := len(c.entries); n < cap(c.entries) {
+		return &c.entries[:n+1][n].id
+	}
+	return nil
 }
 
 // All yields them with the oldest first.
