@@ -3,6 +3,8 @@ package sim
 import (
 	"net/netip"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A processor makes a process short of CPU. Like a [transport.Loop], the process reads a batch of
@@ -26,6 +28,17 @@ const (
 	// What these cost on a whole core, with the answers that they cause.
 	packetCost, messageCost = 4 * us, 2 * us
 )
+
+// messagesIn charges for a run, or its answer, as for the messages that it stands for.
+func messagesIn(m protocol.Message) int {
+	switch m := m.(type) {
+	case protocol.Run:
+		return m.Commits.Count()
+	case protocol.RunAccepted:
+		return len(m.Digests)
+	}
+	return 1
+}
 
 func (c *processor) receive(p *process, from netip.AddrPort, packet []byte) {
 	if len(c.socket) < socketPackets {

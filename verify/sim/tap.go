@@ -84,7 +84,7 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 		t.p.w.logf("%s <- %s %s", t.p.name, t.p.peers[from], show(m))
 	}
 	if t.p.processor != nil {
-		t.p.processor.messages++
+		t.p.processor.messages += messagesIn(m)
 	}
 	w, sender := t.p.w, t.p.peers[from]
 	if len(w.hostiles) > 0 && w.now < w.revokedAt {
