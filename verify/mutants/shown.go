@@ -54,8 +54,8 @@ var shownBugs = []bug{
 		{protocol, " && v.from.post.Own.Writer == v.Writer {", " {"},
 	}},
 	{"listed-for-a-stranger", "A service has a part listed in a transaction where it has none.", []edit{
-		{protocol, "{ return p.Service == m.Service }); i >= 0 {\n\t\t\treturn &c.parts[i]",
-			"{ return true }); i >= 0 {\n\t\t\treturn &c.parts[i]"},
+		{protocol, "c.partIndex(m.Service); i >= 0 {\n\t\t\treturn &c.parts[i]",
+			"min(len(c.parts)-1, 0); i >= 0 {\n\t\t\treturn &c.parts[i]"},
 	}},
 	{"own-part-unwatched", "A process does not look for its own part, which the routine lists leave out.", []edit{
 		{protocol, "\t\ts.watchFor(part)\n\t\treturn true", "\t\treturn true"},
