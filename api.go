@@ -44,6 +44,9 @@ func dial(
 		return nil, err
 	}
 	c, err := connect(ctx, s, o.trace)
+	if err == nil {
+		c.SetTracer(o.tracer)
+	}
 	return (*Client)(c), err
 }
 

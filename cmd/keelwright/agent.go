@@ -70,7 +70,9 @@ killed at any time.`,
 	flags.Func("shard-hosts", "where joined calls find a service's shards, as `SERVICE=HOST:PORT,...`; the last stands for any more, and {shard} for a number", cfg.ShardHosts.Set)
 	flags.BoolVar(&cfg.SharedKeys, "shared-keys", false, "give a result, by its idempotency key or its id, to any client, and not only to the one that committed it")
 	// See agent.Config.Metrics for what this gains, why it is off, and when to turn it on.
-	flags.StringVar(&cfg.Metrics, "metrics", "", "the `HOST:PORT` at which Prometheus reads how many parts are stuck or lost")
+	flags.StringVar(&cfg.Metrics, "metrics", "", "the `HOST:PORT` at which Prometheus reads its metrics")
+	// And likewise agent.Config.Traces.
+	flags.StringVar(&cfg.Traces, "traces", "", "the `URL` of an OpenTelemetry collector, to which spans are sent by OTLP over HTTP")
 	logs.register(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-client-ca")
 	cmd.MarkFlagsMutuallyExclusive("postgres", "url")

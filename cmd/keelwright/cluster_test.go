@@ -7,8 +7,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
@@ -26,6 +28,12 @@ func (s shell) participate(profile string, release <-chan struct{}) (stop func()
 		switch string(req.Payload) {
 		case "no":
 			return keelwright.Decline("the reefers are full")
+		case "never":
+			return keelwright.Decline("a%s", strings.Repeat("é", 300))
+		case "slow":
+			time.Sleep(800 * time.Millisecond)
+		case "clash":
+			return keelwright.ErrConflict
 		case "fail":
 			return errors.New("the printer is on fire")
 		case "wait":

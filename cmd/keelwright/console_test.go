@@ -157,7 +157,7 @@ func TestConsoleInABrowser(t *testing.T) {
 	}
 	b.do(chromedp.SendKeys(chromedp.CSS("#find input"), id.String()+"\r"))
 	b.see("tx-summary", "aborted", "the reefers are full")
-	b.see("tx-views", "\t0\tyard aborted")
+	b.see("tx-views", "\t0\tyard declined")
 	b.do(chromedp.SendKeys(chromedp.CSS("#find input"), "<b>bold</b>\r"))
 	b.see("tx-summary", `"<b>bold</b>" is not a transaction id`)
 
@@ -185,11 +185,13 @@ func TestConsoleInABrowser(t *testing.T) {
 	stopBooking()
 	b.see("in-doubt", "No acceptor that answered")
 
+	advice := []string{"Start it again, and restart no other", "“A lost majority” in docs/guides/runbook.md"}
 	for i, want := range []string{"Degraded: 2 of 3 are serving, with none to spare", "No majority"} {
 		if err := syscall.Kill(dev.Acceptors[i].PID, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
 		}
 		b.see("health", want)
+		b.see("trouble", advice[i])
 		b.see("acceptors", "no answer", fmt.Sprint(i, ": unreachable"))
 	}
 }

@@ -111,10 +111,17 @@ type Status struct {
 
 	// FailedTries is as a [Service]'s, for the tries that name none.
 	FailedTries   map[string]uint64 `json:"failed_tries,omitempty"`
+	GivenUp       GivenUp           `json:"given_up,omitzero"`
 	CannotConnect []Rejected        `json:"cannot_connect,omitempty"`
 
 	Rejected  Rejections `json:"rejected"`
 	Offenders []Offender `json:"offenders,omitempty"` // the worst few
+}
+
+// GivenUp counts the work that clients have ended with no commit, after all its tries. Each tells one acceptor.
+type GivenUp struct {
+	Declined uint64 `json:"declined"`
+	Failed   uint64 `json:"failed"` // or its outcome was unknown
 }
 
 // The values of [Status.Disk] for a disk that works.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
 )
 
@@ -58,8 +59,18 @@ type ServiceSummary struct {
 	Latency     time.Duration `json:"latency_ns"` // the worst that any of them expects
 	InFlight    int           `json:"in_flight"`
 	Limit       int           `json:"limit"`
-	FailedTries uint64        `json:"failed_tries"`      // before they were submitted
+	FailedTries uint64        `json:"failed_tries"`      // before they were submitted, other than by a decline
 	Trouble     string        `json:"trouble,omitempty"` // a sentence
+}
+
+// Faults adds up some counts by cause. A decline is the application's own answer, and no fault.
+func Faults(byCause map[string]uint64) (sum uint64) {
+	for cause, n := range byCause {
+		if cause != protocol.Declined.String() {
+			sum += n
+		}
+	}
+	return sum
 }
 
 // SummariseServices adds up the acceptors' views, in order of name.
@@ -75,9 +86,7 @@ func SummariseServices(answers []Answer[Status]) []ServiceSummary {
 				sum = ServiceSummary{Name: s.Name, State: "down", ConnectedTo: []uint16{}}
 			}
 			sum.InFlight += s.InFlight
-			for _, n := range s.FailedTries {
-				sum.FailedTries += n
-			}
+			sum.FailedTries += Faults(s.FailedTries)
 			switch {
 			case s.StoreError != "":
 				sum.Trouble = "its store says: " + s.StoreError

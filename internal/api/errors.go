@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -73,9 +74,18 @@ func WhyNot(err error) *protocol.Why {
 	case errors.Is(err, ErrConflict):
 		return &protocol.Why{Cause: protocol.Conflict, Reason: err.Error()}
 	case errors.Is(err, ErrDeclined):
-		return &protocol.Why{Cause: protocol.Declined, Reason: err.Error()}
+		return &protocol.Why{Cause: protocol.Declined, Reason: cutWhole(err.Error())}
 	}
 	return &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
+}
+
+// cutWhole cuts a reason to what a message holds, and not in the middle of a character.
+func cutWhole(reason string) string {
+	n := min(len(reason), protocol.MaxReasonBytes)
+	for n > 0 && n < len(reason) && !utf8.RuneStart(reason[n]) {
+		n--
+	}
+	return reason[:n]
 }
 
 // An UncheckedError says why a store is given no work, such as what its check waits for; see

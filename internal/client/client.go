@@ -6,13 +6,17 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
+
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
 	machine "github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/scope"
+	"github.com/keelwright/keelwright/internal/watch"
 )
 
 // A Client submits transactions. It is safe for concurrent use, and one is enough for a process.
@@ -21,6 +25,8 @@ type Client struct {
 	trace   api.Trace
 	ofTest  bool // see scope.MarkTestClient
 	escapes escapes
+	tracer  trace.TracerProvider // or nil
+	watcher atomic.Pointer[watch.Client]
 }
 
 // Close is described at the root package's.
@@ -93,7 +99,12 @@ func (c *Client) Submit(ctx context.Context, t *Transaction) error {
 	} else if err != nil { // a copy may have committed, so this must not match ErrInvalid
 		return &api.UnknownError{ID: t.ID(), Err: errors.New(err.Error())}
 	}
-	return c.submitTraced(ctx, t)
+	w := stopwatch{began: c.conn.Now()}
+	ctx, span := watch.Start(ctx, c.tracer, "Submit", "")
+	err := c.submitTraced(ctx, t)
+	c.endTry(&w, watch.Span{}, t.ID(), err)
+	c.endWork(&w, span, t.ID(), err)
+	return err
 }
 
 // submitTraced is Submit for a context that has been checked.
@@ -101,8 +112,9 @@ func (c *Client) submitTraced(ctx context.Context, t *Transaction) error {
 	if c.trace.Submit != nil {
 		c.trace.Submit(ctx, t.ID(), t.Ops())
 	}
-	err := c.submit(ctx, t)
-	if c.trace.Told != nil {
+	deciding, span := watch.Start(ctx, nil, "decide", "")
+	err := c.submit(deciding, t)
+	if endSpan(&stopwatch{}, span, t.ID(), err); c.trace.Told != nil {
 		c.trace.Told(ctx, t.ID(), err)
 	}
 	return err

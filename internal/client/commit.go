@@ -10,6 +10,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 	machine "github.com/keelwright/keelwright/internal/protocol/client"
 	"github.com/keelwright/keelwright/internal/scope"
+	"github.com/keelwright/keelwright/internal/watch"
 )
 
 // noticeableWait is the least wait for a turn that an operator is told of.
@@ -28,11 +29,11 @@ func (c *Client) Commit(ctx context.Context, ops ...api.Op) (api.ID, error) {
 func (c *Client) planCommit(ctx context.Context, p *plan, ops []api.Op) (err error) {
 	p.ops, err = copyOps(ops)
 	if err = cmp.Or(err, scope.CheckNotNested(ctx)); err != nil {
-		return err
+		return c.turnAway(ctx, err)
 	}
 	if c.conn.Full() { // before the id is made, which is most of a refusal's cost
 		c.conn.NoteNoRoom()
-		return noTurn()
+		return c.turnAway(ctx, noTurn())
 	}
 	p.slots, p.noResults, p.watch = slotsOf(ops), true, c.newStopwatch("")
 	p.plain = p.slots == nil
@@ -45,7 +46,9 @@ func (c *Client) commit(ctx context.Context, p *plan) (api.ID, error) {
 		done, err := c.carryOut(ctx, *p, nil)
 		return done.ID, err
 	}
+	ctx, span := c.beginWork(ctx, p)
 	done, err := c.tryUntilDone(ctx, p)
+	c.endWork(&p.watch, span, done.ID, err)
 	// The coordinator has seen all of a commit that came at the first try, with no wait here.
 	if try := &p.watch.try; err == nil && (try.Retries > 0 || try.Stages[protocol.Queued] >= noticeableWait) {
 		p.watch.endTry(done.ID, nil)
@@ -58,6 +61,7 @@ type sentTry struct {
 	call *call // nil if there is none
 	id   api.ID
 	turn Turn
+	span watch.Span // of its decision
 }
 
 // commitOnce is the try of a plain plan, which Go may have sent already. If it gets as far as submitting, it returns
@@ -76,6 +80,7 @@ func (c *Client) commitOnce(
 	if err = c.errorOf(sent.id, r, err); c.trace.Told != nil {
 		c.trace.Told(ctx, sent.id, err)
 	}
+	endSpan(&p.watch, sent.span, sent.id, err)
 	c.conn.Turns.End(sent.turn, endingOf(err))
 	p.watch.lap(protocol.Deciding)
 	return sent.id, p.watch.try.Stages[protocol.Deciding], err
@@ -100,9 +105,9 @@ func (c *Client) sendInTurn(ctx context.Context, p *plan, retries uint8, avoid p
 	return nil
 }
 
-// sendAtOnce sends the first try of a plain plan, unless sendInTurn might wait or fail.
+// sendAtOnce sends the first try of a plain plan, unless sendInTurn might wait or fail, or its spans have yet to begin.
 func (c *Client) sendAtOnce(ctx context.Context, p *plan, then *callback) bool {
-	if !p.plain || c.conn.Closed() || c.refuseIfPaused(p.ops) != nil {
+	if !p.plain || c.conn.Closed() || c.refuseIfPaused(p.ops) != nil || watch.IsTraced(ctx, c.tracer) {
 		return false
 	}
 	coordinator, ok := c.conn.chooseAtOnce()
@@ -118,13 +123,14 @@ func (c *Client) sendAtOnce(ctx context.Context, p *plan, then *callback) bool {
 
 // send needs no [Transaction], since nobody else can have this one, and so a refusal of it is final.
 func (c *Client) send(ctx context.Context, p *plan, turn Turn, coordinator Candidate, then *callback) {
-	m := protocol.Submit{Ops: p.ops, Retries: turn.retries, Span: api.SpanOf(ctx)}
+	deciding, span := watch.Start(ctx, nil, "decide", "")
+	m := protocol.Submit{Ops: p.ops, Retries: turn.retries, Span: api.SpanOf(deciding)}
 	mint(&m, coordinator.Epoch, false)
 	id := api.ID(m.ID.Bytes())
 	if c.trace.Submit != nil {
 		c.trace.Submit(ctx, id, opsOf(&m))
 	}
-	p.sent = sentTry{c.conn.start(ctx, m, coordinator.WaitStats, then), id, turn}
+	p.sent = sentTry{c.conn.start(ctx, m, coordinator.WaitStats, then), id, turn, span}
 }
 
 // noTurn is the error of a try for which the client has no room.

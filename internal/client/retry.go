@@ -9,6 +9,7 @@ import (
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
+	"github.com/keelwright/keelwright/internal/watch"
 )
 
 // A tried is what one try has come to, besides its error.
@@ -62,12 +63,14 @@ func (c *Client) countedTry(ctx context.Context, p *plan, retries uint8, avoid p
 			began = time.Now()
 		}
 		p.watch.beginTry(retries)
+		trying, span := watch.Start(ctx, nil, "try", "")
 		if p.plain {
-			t.ID, t.took, err = c.commitOnce(ctx, p, retries, avoid)
+			t.ID, t.took, err = c.commitOnce(trying, p, retries, avoid)
 		} else {
-			t.commit, t.conflict, err = c.try(ctx, p, retries, avoid)
+			t.commit, t.conflict, err = c.try(trying, p, retries, avoid)
 			t.took = time.Since(began)
 		}
+		c.endTry(&p.watch, span, t.ID, err)
 		if err == nil || strayed(err) || !c.outwaitPause(ctx, began, p.ops, err) && !c.redirected(ctx, p, err) {
 			return t, err
 		}

@@ -24,6 +24,8 @@ type untoldTries struct {
 	due    atomic.Bool   // the next turn reports
 	noRoom atomic.Uint64 // an overloaded client refuses millions a second, so those take no lock
 
+	declined, failed atomic.Uint64 // see [protocol.Telemetry]
+
 	mu       sync.Mutex
 	tries    []protocol.Try
 	failures []protocol.Failures
@@ -49,6 +51,16 @@ func (c *Conn) NoteTry(t *protocol.Try) {
 // NoteNoRoom counts a try that was refused for lack of room before it had done anything.
 func (c *Conn) NoteNoRoom() {
 	c.untold.noRoom.Add(1)
+	c.tellSoon()
+}
+
+// NoteGivenUp counts a piece of work that has ended with no commit, after all its tries.
+func (c *Conn) NoteGivenUp(declined bool) {
+	if declined {
+		c.untold.declined.Add(1)
+	} else {
+		c.untold.failed.Add(1)
+	}
 	c.tellSoon()
 }
 
@@ -84,7 +96,7 @@ func (c *Conn) tellTries(now protocol.Time) {
 	u.due.Store(false)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(u.tries) == 0 && u.noRoom.Load() == 0 {
+	if len(u.tries) == 0 && u.noRoom.Load()+u.declined.Load()+u.failed.Load() == 0 {
 		return
 	}
 	to, ok := c.caller.Listener(now)
@@ -97,9 +109,11 @@ func (c *Conn) tellTries(now protocol.Time) {
 		u.count(why, n)
 		u.tries = append(u.tries, protocol.Try{Outcome: protocol.Aborted, Why: why})
 	}
-	for tries := range slices.Chunk(u.tries, protocol.MaxTriesTold) {
-		c.machine.Net.Send(to, protocol.Telemetry{Tries: tries, Failures: u.failures})
-		u.failures = nil
+	report := protocol.Telemetry{Failures: u.failures, Declined: u.declined.Swap(0), Failed: u.failed.Swap(0)}
+	for i := 0; i == 0 || i < len(u.tries); i += protocol.MaxTriesTold {
+		report.Tries = u.tries[i:min(i+protocol.MaxTriesTold, len(u.tries))]
+		c.machine.Net.Send(to, report)
+		report = protocol.Telemetry{}
 	}
-	u.tries = slices.Delete(u.tries, 0, len(u.tries))
+	u.tries, u.failures = slices.Delete(u.tries, 0, len(u.tries)), nil
 }

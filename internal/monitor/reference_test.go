@@ -11,6 +11,9 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/dev/generated"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/watch"
+	"github.com/keelwright/keelwright/internal/watch/metrics"
 )
 
 const referenceIntroduction = "# Metrics\n\n" +
@@ -52,13 +55,30 @@ func TestReferenceOfMetrics(t *testing.T) {
 		slices.Sort(values[name])
 		page += generated.Row(name, strings.Join(slices.Compact(values[name]), ", "))
 	}
-	page += "\nAn agent that is started with `--metrics` serves these. A service in Go gets the same two from `Trace.Stuck` and `Trace.Lost`.\n\n" +
-		generated.Header("metric", "type", "meaning")
-	if families, err = NewParts().registry().Gather(); err != nil {
+	generated.Page(t, "../../docs/reference/metrics.md", page+referenceOfClientsAndServices(t))
+}
+
+func referenceOfClientsAndServices(t *testing.T) string {
+	client, service := metrics.NewClient(func() error { return nil }), metrics.NewService(func() (r watch.Replica) { return r })
+	client.Tried(watch.EndingOf(nil))
+	service.Called("yard", watch.EndingOf(nil))
+	service.Voted("yard", watch.EndingOf(nil))
+	service.Applied("yard", protocol.Committed)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(client, service)
+	families, err := registry.Gather()
+	if err != nil {
 		t.Fatal(err)
 	}
+	page := "\n## Clients and services\n\nA program in Go gets these from `kwprom`, and an agent serves them with `--metrics`. " +
+		"A `result` is `ok`, `declined`, `failed` or `unknown`, and an `outcome` is `committed` or `aborted`.\n\n" +
+		generated.Header("metric", "type", "label", "meaning")
 	for _, family := range families {
-		page += generated.Row("`"+family.GetName()+"`", strings.ToLower(family.GetType().String()), family.GetHelp())
+		var names []string
+		for _, label := range family.Metric[0].Label {
+			names = append(names, "`"+label.GetName()+"`")
+		}
+		page += generated.Row("`"+family.GetName()+"`", strings.ToLower(family.GetType().String()), strings.Join(names, ", "), family.GetHelp())
 	}
-	generated.Page(t, "../../docs/reference/metrics.md", page)
+	return page
 }

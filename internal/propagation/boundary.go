@@ -85,10 +85,11 @@ func (b *Boundary) Join(ctx context.Context, check func() error, handler func(co
 
 // An Answer is how the server has answered a request.
 type Answer struct {
-	Success  bool  // and not with a status such as 404
-	Failure  error // if it is a server error
-	Given    bool  // by a server, and not by a proxy or a client that got none
-	Unjoined error // the failure if the request never joined
+	Success  bool   // and not with a status such as 404
+	Failure  error  // if it is a server error
+	Name     string // its status or code, unless it is success
+	Given    bool   // by a server, and not by a proxy or a client that got none
+	Unjoined error  // the failure if the request never joined
 }
 
 // Serve has the server answer the request, and then ends the call. Even after a panic, it gives send the value for [ReceiptsHeader].

@@ -23,6 +23,8 @@ type Telemetry struct {
 	// From a client, since its last report. It may leave tries out, but counts every one that no coordinator took up.
 	Tries    []Try
 	Failures []Failures
+	// And how many pieces of work have ended with no commit, after all their tries. Failed includes unknown outcomes.
+	Declined, Failed uint64
 
 	// From a service, in place of its last report.
 	Unapplied      []Unapplied // the oldest

@@ -41,6 +41,8 @@ type Scope struct {
 	times   callTimes
 	closed  bool
 
+	turnedDown *protocol.Why // see turned_down.go
+
 	enlisted  map[any]*enlistment // by service
 	dismissed bool                // no further service may be enlisted
 }
@@ -164,7 +166,9 @@ func (s *Scope) openCall(timed bool) (done func(api.Receipts, error)) {
 
 // beginCall is called with the lock held.
 func (s *Scope) beginCall() steps.Mark {
-	s.used.Store(true)
+	if s.used.Store(true); s.tally.Failure == nil {
+		s.turnedDown = nil
+	}
 	if s.calling++; s.firstAt.IsZero() {
 		s.firstAt = time.Now()
 	}

@@ -33,6 +33,7 @@ type telemetry struct {
 
 	mu         sync.Mutex
 	failures   map[string]map[string]uint64 // by service, and then by cause
+	givenUp    admin.GivenUp
 	trouble    map[*route]trouble
 	rejections map[string]rejection // by holder
 }
@@ -63,6 +64,8 @@ func (t *telemetry) take(from *route, report protocol.Telemetry) {
 	if who.Role != protocol.RoleClient || who.LookupsOnly {
 		return
 	}
+	t.givenUp.Declined += report.Declined
+	t.givenUp.Failed += report.Failed
 	for i := range report.Tries {
 		report.Tries[i].Client = strings.TrimPrefix(who.Holder, "client/")
 		t.tries.Add(&report.Tries[i])
@@ -167,7 +170,7 @@ func (t *telemetry) addTo(s *admin.Status) {
 	for name, counts := range t.failures {
 		of(name).FailedTries = maps.Clone(counts)
 	}
-	s.FailedTries = maps.Clone(t.failures[""])
+	s.FailedTries, s.GivenUp = maps.Clone(t.failures[""]), t.givenUp
 	for _, holder := range slices.Sorted(maps.Keys(t.rejections)) {
 		s.CannotConnect = append(s.CannotConnect, t.rejections[holder].Rejected)
 	}

@@ -181,6 +181,7 @@ func exitCall(h *Host, entered *OpenCall, service string, tally steps.Tally, rep
 	}
 	h.Exit(entered, &reply)
 	tally.Stray.PassOn(&reply)
+	h.p.watchCall(service, reply.Failure)
 	return reply
 }
 

@@ -99,7 +99,7 @@ func (p *Participant) recycle(j *Job) {
 // Prepare implements [participant.Store], as do Interrupt, Finish, Recover, Confirm, Sync and Review.
 func (p *Participant) Prepare(part protocol.Part, payload []byte, roster protocol.Roster, priority uint64, span *protocol.Span, client string) {
 	j := p.newJob(prepareJob, part)
-	j.ctx.Context = api.WithSpan(p.prepareCtx, span)
+	j.ctx.Context = p.voteContext(part, span)
 	j.payload, j.roster, j.priority = payload, p.tag.Sign(p.rosters.Take(len(roster)+len(p.tag)), roster), priority
 	if p.preparing.Set(part, j); client != "" || p.sharding != nil {
 		h, name := p.host, clientName(client)
@@ -232,6 +232,7 @@ func (p *Participant) conclude(j *Job, err error) {
 	defer j.returned.Store(true)
 	j.err = err
 	p.reportFailure(j)
+	p.watch(j)
 }
 
 // reportFailure tells the operator what the protocol will not: a job's error other than a vote of no.

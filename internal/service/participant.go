@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/fewmap"
@@ -30,9 +32,10 @@ import (
 type ParticipantConfig struct {
 	Store        api.Store
 	Trace        api.Trace
-	Generation   uint64        // see the root package's WithStoreGeneration
-	SharedKeys   bool          // and its WithSharedKeys
-	KeyRetention time.Duration // and its WithKeyRetention
+	Tracer       trace.TracerProvider // or nil; see the root package's WithTracerProvider
+	Generation   uint64               // see the root package's WithStoreGeneration
+	SharedKeys   bool                 // and its WithSharedKeys
+	KeyRetention time.Duration        // and its WithKeyRetention
 
 	ShardedSince uint64 // and its WithShards
 
@@ -68,6 +71,7 @@ func (cfg *ParticipantConfig) onVote() func(protocol.Part, bool) {
 
 // A Participant joins the protocol's participant to a [Store].
 type Participant struct {
+	watching watching
 	cfg      ParticipantConfig
 	profile  *config.Profile
 	logger   *slog.Logger

@@ -104,6 +104,9 @@ func (r Reply) Encode() []byte {
 	return append(b, r.Value...)
 }
 
+// HasFailure reports whether an encoded reply has a failure.
+func HasFailure(reply []byte) bool { return len(reply) > 0 && reply[0]&flagFailed != 0 }
+
 // DecodeReply is the inverse of [Reply.Encode].
 func DecodeReply(b []byte) (Reply, error) {
 	d := decoder{rest: b}

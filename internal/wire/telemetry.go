@@ -46,6 +46,8 @@ func (c *codec) telemetry(t *protocol.Telemetry) {
 		for i := range each(c, &t.Restored, 1) {
 			c.name(&t.Restored[i])
 		}
+		uvarint(c, &t.Declined)
+		uvarint(c, &t.Failed)
 	})
 }
 

@@ -28,6 +28,7 @@ type Console struct {
 	watcher
 	access
 	listener net.Listener
+	shown    shownIDs
 }
 
 // Listen binds the console's address. The client needs a Timeout, or one silent acceptor would stop the page.
@@ -40,7 +41,7 @@ func Listen(cfg Config, client *admin.Client) (*Console, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Console{watcher{client: client}, a, ln}, nil
+	return &Console{watcher: watcher{client: client}, access: a, listener: ln}, nil
 }
 
 // URL is what to open. It holds the token, unless that is in a file.
@@ -79,6 +80,7 @@ func (c *Console) routes() http.Handler {
 	mux.Handle("GET /api/overview", c.withToken(func(w http.ResponseWriter, _ *http.Request) { reply(w, c.latest.Load()) }))
 	mux.Handle("GET /api/transactions", c.withToken(c.transactions))
 	mux.Handle("GET /api/tx/{id}", c.withToken(c.transaction))
+	mux.Handle("GET /api/find", c.withToken(c.find))
 	site := c.underPrefix(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/healthz" { // a probe dials the machine's address, and has no token

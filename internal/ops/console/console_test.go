@@ -90,15 +90,15 @@ func TestBehindAProxy(t *testing.T) {
 }
 
 func TestRatesLeaveOutAnAcceptorThatRestarted(t *testing.T) {
-	status := func(incarnation string, committed uint64) acceptor {
+	status := func(incarnation string, committed uint64) admin.Answer[admin.Status] {
 		s := &admin.Status{Incarnation: incarnation, Committed: committed}
 		s.Wait.Counts[6] = committed // 1.5 to 2 ms
-		return acceptor{Answer: admin.Answer[admin.Status]{View: s}}
+		return admin.Answer[admin.Status]{View: s}
 	}
 	start := time.Now()
-	before := &overview{At: start, Acceptors: []acceptor{status("a", 100), status("b", 900), {}}, History: make([]point, keptPoints)}
-	after := &overview{At: start.Add(2 * time.Second), Acceptors: []acceptor{status("a", 300), status("b again", 5), status("c", 700)}}
-	after.follow(before)
+	before := &overview{History: make([]point, keptPoints), samples: []sample{{start, []admin.Answer[admin.Status]{status("a", 100), status("b", 900), {}}}}}
+	after := &overview{At: start.Add(2 * time.Second), Acceptors: make([]acceptor, 3)}
+	after.follow(before, sample{after.At, []admin.Answer[admin.Status]{status("a", 300), status("b again", 5), status("c", 700)}})
 	want := point{At: after.At, Committed: 100, Median: 1750 * time.Microsecond, Tail: 1995 * time.Microsecond}
 	if len(after.History) != keptPoints || after.History[keptPoints-1] != want {
 		t.Errorf("%d points, the last %+v; want %+v", len(after.History), after.History[len(after.History)-1], want)

@@ -52,7 +52,7 @@ func (o *overview) findFailures(tries []admin.Decided) (found []failure) {
 			newest[try.Service] = try
 		}
 	}
-	first, last := o.votes[0], o.votes[len(o.votes)-1]
+	first, last := preparedVotes(o.samples[0].statuses), preparedVotes(o.samples[len(o.samples)-1].statuses)
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		prepared := last[name] - min(first[name], last[name]) // the count falls if an acceptor restarts
 		if name != "" && faults[name] >= prepared {
@@ -62,11 +62,7 @@ func (o *overview) findFailures(tries []admin.Decided) (found []failure) {
 	if len(o.inDoubt) > 0 && o.inDoubt[0].Age > stuckAfter {
 		found = append(found, failure{"a transaction", "is stuck, waiting for " + o.inDoubt[0].WaitingFor})
 	}
-	var committed, refused float64
-	for _, p := range o.History[max(len(o.History)-recentSamples, 0):] {
-		committed, refused = committed+p.Committed, refused+p.Refused
-	}
-	if len(found) == 0 && len(o.History) > 0 && committed == 0 && (refused > 0 || len(faults) > 0) {
+	if len(found) == 0 && len(o.History) > 0 && o.Lately.Committed == 0 && (o.Lately.Refused > 0 || len(faults) > 0) {
 		found = append(found, failure{"the cluster", "commits nothing, and work is failing"})
 	}
 	return found

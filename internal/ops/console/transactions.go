@@ -33,16 +33,18 @@ func (c *Console) transactions(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	found, answers := c.client.Search(r.Context(), f, searchTimeout)
+	found, answers := c.search(r.Context(), &f)
 	latest := c.latest.Load()
 	l := listing{InDoubt: []inDoubt{}, More: latest.more, Recent: found}
 	for _, d := range l.Newest {
 		l.Laps = append(l.Laps, d.Laps())
+		c.shown.add(d.ID)
 	}
 	for _, a := range admin.Silent(answers) {
 		l.Silent = append(l.Silent, a.Acceptor)
 	}
 	for _, p := range latest.inDoubt { // these have no outcome yet, so that filter does not hide them
+		c.shown.add(p.ID)
 		hasService := slices.Contains(p.Services, f.Service) || slices.Contains(p.Awaited, f.Service)
 		if (f.Service == "" || hasService) && (f.Key == "" || p.Key == printable.String(f.Key)) {
 			l.InDoubt = append(l.InDoubt, p)
@@ -57,12 +59,29 @@ func (c *Console) transaction(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	c.describe(w, r, id)
+}
+
+// describe answers with all that is known of a transaction.
+func (c *Console) describe(w http.ResponseWriter, r *http.Request, id keelwright.ID) {
+	if id == (keelwright.ID{}) {
+		http.Error(w, noID, http.StatusNotFound)
+		return
+	}
 	recent := make(chan admin.Recent, 1) // side by side, so that a silent acceptor is waited for once
 	go func() { recent <- admin.MergeRecent(c.client.Recent(r.Context(), admin.Filter{ID: id})) }()
 	views := c.client.Transaction(r.Context(), id)
 	found := (<-recent).Find(id)
 	verdict := admin.Conclude(views).Explain(found)
-	body := map[string]any{"outcome": verdict.Outcome, "summary": verdict.Summary(), "acceptors": views}
+	replyWithVerdict(w, id, verdict, views, found)
+}
+
+// replyWithVerdict takes the record of the transaction's try, which may be nil.
+func replyWithVerdict(w http.ResponseWriter, id keelwright.ID, verdict admin.Verdict, views []admin.Answer[admin.Transaction], found *admin.Decided) {
+	body := map[string]any{"outcome": verdict.Outcome, "cause": verdict.Cause, "service": verdict.Service, "summary": verdict.Summary(), "acceptors": views}
+	if id != (keelwright.ID{}) {
+		body["id"] = id
+	}
 	if found != nil {
 		body["try"] = try{*found, found.Laps()}
 	}

@@ -25,27 +25,27 @@ type watcher struct {
 
 // An overview is the cluster at one moment. It is never changed.
 type overview struct {
-	At        time.Time              `json:"at"`
-	Acceptors []acceptor             `json:"acceptors"`
-	Services  []admin.ServiceSummary `json:"services"` // worst first
-	History   []point                `json:"history"`
+	At        time.Time  `json:"at"`
+	Acceptors []acceptor `json:"acceptors"`
+	Services  []service  `json:"services"` // worst first
+	History   []point    `json:"history"`  // each of one second
+	Lately    point      `json:"lately"`   // over the recent samples, since one second of a quiet cluster shows nothing
 
 	Unapplied     []admin.Unapplied `json:"unapplied"`
 	CannotConnect []admin.Rejected  `json:"cannot_connect"`
 	Failures      []failure         `json:"failures"`
 
-	inDoubt []inDoubt           // oldest first
-	votes   []map[string]uint64 // of the recent samples, oldest first
-	more    bool                // some acceptor has more than it described
+	inDoubt []inDoubt // oldest first
+	samples []sample  // the recent ones, oldest first and ending with this
+	more    bool      // some acceptor has more than it described
 }
 
 type acceptor struct {
 	admin.Answer[admin.Status]
-	Group    int           `json:"group"`
-	Size     int           `json:"size"` // of its group
-	Majority int           `json:"majority"`
-	Sync     time.Duration `json:"sync_p99_ns"`
-	Rate     float64       `json:"rate"`
+	Group    int `json:"group"`
+	Size     int `json:"size"` // of its group
+	Majority int `json:"majority"`
+	acceptorRates
 }
 
 type inDoubt struct {
@@ -53,15 +53,9 @@ type inDoubt struct {
 	WaitingFor string `json:"waiting_for"`
 }
 
-// A point is the cluster between two samples. Its rates are per second.
-type point struct {
-	At        time.Time     `json:"at"`
-	Committed float64       `json:"committed"`
-	Aborted   float64       `json:"aborted"`
-	Refused   float64       `json:"refused"`
-	Failed    float64       `json:"failed"` // before they were submitted
-	Median    time.Duration `json:"p50_ns"`
-	Tail      time.Duration `json:"p99_ns"`
+type service struct {
+	admin.ServiceSummary
+	Calls time.Duration `json:"calls_ns"` // the median of what its steps and joined calls have lately taken in one try
 }
 
 func (w *watcher) watch(ctx context.Context) {
@@ -77,23 +71,21 @@ func (w *watcher) watch(ctx context.Context) {
 
 func (w *watcher) sample(ctx context.Context) {
 	var (
-		wg      sync.WaitGroup
-		pending []admin.Answer[admin.Pending]
-		failed  admin.Recent
+		wg             sync.WaitGroup
+		pending        []admin.Answer[admin.Pending]
+		failed, newest admin.Recent
 	)
 	o := &overview{At: time.Now(), History: []point{}}
 	wg.Go(func() { pending = w.client.Pending(ctx, inDoubtAfter) })
 	wg.Go(func() { failed = admin.MergeRecent(w.client.Recent(ctx, admin.Filter{Outcome: "aborted"})) })
+	wg.Go(func() { newest = admin.MergeRecent(w.client.Recent(ctx, admin.Filter{})) })
 	statuses := w.client.Status(ctx)
 	wg.Wait()
 
 	for _, a := range statuses {
 		o.Acceptors = append(o.Acceptors, acceptor{Answer: a, Group: int(a.Group()), Size: w.client.SizeOf(a.Group()), Majority: w.client.Majority(a.Group())})
 	}
-	o.Services = admin.SummariseServices(statuses)
-	slices.SortStableFunc(o.Services, func(x, y admin.ServiceSummary) int {
-		return cmp.Or(cmp.Compare(min(len(x.ConnectedTo), 1), min(len(y.ConnectedTo), 1)), cmp.Compare(y.Latency, x.Latency))
-	})
+	o.Services = rankServices(admin.SummariseServices(statuses), newest.Newest)
 	o.CannotConnect = admin.CannotConnect(statuses)
 	o.Unapplied, _ = admin.MergeUnapplied(pending)
 	for i, u := range o.Unapplied {
@@ -104,52 +96,49 @@ func (w *watcher) sample(ctx context.Context) {
 	for _, p := range oldest {
 		o.inDoubt = append(o.inDoubt, inDoubt{p, p.WaitingFor()})
 	}
+	now := sample{o.At, statuses}
 	if before := w.latest.Load(); before != nil {
-		o.follow(before)
-		o.votes = slices.Clone(before.votes[max(len(before.votes)-recentSamples, 0):])
+		o.follow(before, now)
 	}
-	o.votes = append(o.votes, preparedVotes(statuses))
+	o.samples = append(o.samples, now)
 	o.Failures = o.findFailures(failed.Newest)
 	w.latest.Store(o)
 }
 
-func failedTries(s *admin.Status) (sum float64) {
-	for _, svc := range append([]admin.Service{{FailedTries: s.FailedTries}}, s.Services...) {
-		for _, n := range svc.FailedTries {
-			sum += float64(n)
-		}
+// follow works out the rates.
+func (o *overview) follow(before *overview, now sample) {
+	o.samples = slices.Clone(before.samples[max(len(before.samples)-recentSamples, 0):])
+	second, _ := now.since(o.samples[len(o.samples)-1:])
+	o.History = slices.Concat(before.History[max(len(before.History)+1-keptPoints, 0):], []point{second})
+	var each []acceptorRates
+	o.Lately, each = now.since(o.samples)
+	for i := range each {
+		o.Acceptors[i].acceptorRates = each[i]
 	}
-	return sum
 }
 
-// follow works out the rates. Counters begin again with each incarnation, so an acceptor counts only if
-// both samples are of the same one.
-func (o *overview) follow(before *overview) {
-	incarnations := map[string]*admin.Status{}
-	for _, a := range before.Acceptors {
-		if a.View != nil && a.View.Incarnation != "" {
-			incarnations[a.View.Incarnation] = a.View
+// callsMemory is how long a try counts towards the time of its services' calls.
+const callsMemory = time.Minute
+
+// rankServices puts those that are down first, and then the slowest. Only clients see how long calls take.
+func rankServices(summaries []admin.ServiceSummary, tries []admin.Decided) []service {
+	calls := map[string][]time.Duration{}
+	for _, try := range tries {
+		for _, call := range try.Calls {
+			if try.Age < callsMemory {
+				calls[call.Service] = append(calls[call.Service], call.Took)
+			}
 		}
 	}
-	p, seconds := point{At: o.At}, o.At.Sub(before.At).Seconds()
-	var wait admin.Histogram
-	for i := range o.Acceptors {
-		a := &o.Acceptors[i]
-		if a.View == nil || incarnations[a.View.Incarnation] == nil {
-			continue
+	services := make([]service, len(summaries))
+	for i, s := range summaries {
+		services[i].ServiceSummary = s
+		if times := slices.Sorted(slices.Values(calls[s.Name])); len(times) > 0 {
+			services[i].Calls = times[len(times)/2]
 		}
-		is, was := a.View, incarnations[a.View.Incarnation]
-		var syncs admin.Histogram
-		for b := range wait.Counts {
-			wait.Counts[b] += is.Wait.Counts[b] - was.Wait.Counts[b]
-			syncs.Counts[b] = is.Sync.Counts[b] - was.Sync.Counts[b]
-		}
-		a.Sync, a.Rate = syncs.Quantile(0.99), float64(is.Committed-was.Committed)/seconds
-		p.Committed += a.Rate
-		p.Aborted += float64(is.Aborted-was.Aborted) / seconds
-		p.Refused += float64(is.Refused-was.Refused) / seconds
-		p.Failed += max(failedTries(is)-failedTries(was), 0) / seconds
 	}
-	p.Median, p.Tail = wait.Quantile(0.5), wait.Quantile(0.99)
-	o.History = slices.Concat(before.History[max(len(before.History)+1-keptPoints, 0):], []point{p})
+	slices.SortStableFunc(services, func(x, y service) int {
+		return cmp.Or(cmp.Compare(min(len(x.ConnectedTo), 1), min(len(y.ConnectedTo), 1)), cmp.Compare(y.Latency+y.Calls, x.Latency+x.Calls))
+	})
+	return services
 }

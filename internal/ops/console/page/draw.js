@@ -11,6 +11,31 @@ const svg = (tag, attributes, ...children) => make(document.createElementNS('htt
 export const pill = (tone, text) => html('span', {class: `pill ${tone}`}, text);
 export const muted = text => html('span', {class: 'muted'}, text);
 export const count = n => Math.round(n).toLocaleString('en');
+export const rate = n => n < 10 ? String(Number(n.toFixed(1))) : count(n);
+
+// update gives an element new children, and keeps each node that is still wanted. So a selection, the keyboard's focus
+// and a click in progress outlast a redraw. A row that has a link is the same row wherever it has moved to.
+export function update(parent, children) {
+  const keyOf = node => node.nodeName + (node.nodeName === 'TR' ? node.querySelector('a[title]')?.title ?? '' : '');
+  const spare = Map.groupBy(parent.childNodes, keyOf);
+  const wanted = children.map(child => {
+    const old = spare.get(keyOf(child))?.shift();
+    if (!old) return child;
+    if (old.nodeType === Node.TEXT_NODE) {
+      if (old.data !== child.data) old.data = child.data;
+    } else if (!old.isEqualNode(child)) {
+      for (const name of old.getAttributeNames()) if (!child.hasAttribute(name)) old.removeAttribute(name);
+      for (const {name, value} of child.attributes) {
+        if (name === 'style') old.style.cssText = value; // the page's policy refuses that as an attribute
+        else old.setAttribute(name, value);
+      }
+      update(old, [...child.childNodes]);
+    }
+    return old;
+  });
+  for (const node of [...spare.values()].flat()) node.remove();
+  wanted.forEach((node, i) => parent.childNodes[i] === node || parent.insertBefore(node, parent.childNodes[i] ?? null));
+}
 
 export function duration(ns) {
   if (!ns) return '–';
