@@ -18,11 +18,11 @@ import (
 
 func initCommand() *cobra.Command {
 	var (
-		addresses []string
-		settings  config.ServerSettings
-		own       caFlags
-		validFor  time.Duration
-		asJSON    bool
+		addresses, spares []string
+		settings          config.ServerSettings
+		own               caFlags
+		validFor          time.Duration
+		asJSON            bool
 
 		acceptZoneRisk bool
 	)
@@ -38,11 +38,12 @@ that has forgotten its votes. After a lost disk, use "keelwright rejoin".
 For production, give six acceptors, two in each of three zones. Any four then decide, and no
 lock waits for a zone that is lost. Three also keep deciding, but a transaction can keep its
 locks for as long as one of them and one of its services are both down. Each acceptor needs
-its port open for UDP and TCP.`,
+its port open for UDP and TCP. Add a spare, and it takes the seat of one that dies.`,
 		Example: `  keelwright init prod --services vessel,yard,customs,billing \
       --acceptors 10.0.1.1:7400@east,10.0.1.2:7400@east \
       --acceptors 10.0.2.1:7400@west,10.0.2.2:7400@west \
-      --acceptors 10.0.3.1:7400@north,10.0.3.2:7400@north
+      --acceptors 10.0.3.1:7400@north,10.0.3.2:7400@north \
+      --spares 10.0.1.3:7400@east
   keelwright init prod --acceptors 10.0.0.1:7400 --ca-cert chain.pem --ca-key key.pem --valid-for 2160h`,
 		Args: oneArgument("the folder to make"),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -65,7 +66,7 @@ its port open for UDP and TCP.`,
 				return err
 			}
 			authority.ValidFor = validFor
-			if err := provision.Populate(folder, authority, settings); err != nil {
+			if err := provision.Populate(folder, authority, settings, spares...); err != nil {
 				return err
 			}
 			if risk := config.ZoneRisk(authority.Acceptors); risk != nil {
@@ -74,6 +75,9 @@ its port open for UDP and TCP.`,
 				fmt.Fprintln(cmd.ErrOrStderr(), "Note: for production, give six acceptors as HOST:PORT@ZONE, two in each of three zones, so that a lost zone freezes no lock.")
 			}
 			l := newListing(folder, authority, settings.Services)
+			for n, place := range spares {
+				l.Spares = append(l.Spares, listedSpare{config.Place(0, place).Address, folder.Spare(pki.SpareName(0, n))})
+			}
 			if asJSON {
 				return printJSON(cmd.OutOrStdout(), l)
 			}
@@ -83,6 +87,8 @@ its port open for UDP and TCP.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&addresses, "acceptors", nil, "each acceptor's `HOST:PORT`, or HOST:PORT@ZONE; 4, 6 or an odd number of them")
+	flags.StringSliceVar(&spares, "spares", nil, "each spare's `HOST:PORT`, or HOST:PORT@ZONE; only with 4 or 6 acceptors")
+	flags.DurationVar(&settings.SpareAfter, "spare-after", 0, "how long an acceptor is silent before a spare takes its seat; by default a minute")
 	flags.StringSliceVar(&settings.Services, "services", nil, "the `NAMES` of the services to issue credentials for")
 	flags.DurationVar(&settings.Retention, "retention", config.DefaultRetention, "how long outcomes can be looked up")
 	flags.DurationVar(&settings.VoteDeadline, "vote-deadline", config.DefaultVoteDeadline, "how long a service has to vote")
@@ -95,11 +101,19 @@ its port open for UDP and TCP.`,
 	return cmd
 }
 
+type listedSpare struct {
+	Address string `json:"address"`
+	Profile string `json:"profile"`
+}
+
 func printFounded(w io.Writer, l listing, services []string) {
 	fmt.Fprintf(w, "Made cluster %s. It keeps deciding with %d of its %d acceptors down.\n\n", l.Cluster, (len(l.Acceptors)-1)/2, len(l.Acceptors))
 	t := newTable(w)
 	for _, a := range l.Acceptors {
 		t.row("  "+filepath.Dir(a.Profile)+"/", "move this folder to the machine at "+a.Address)
+	}
+	for _, s := range l.Spares {
+		t.row("  "+filepath.Dir(s.Profile)+"/", "move this folder to the spare at "+s.Address+", and serve it with --spare")
 	}
 	for _, name := range services {
 		t.row("  "+l.Services[name], "for the "+name+" service's keelwright.Serve")

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelwright/keelwright/internal/ops/provision"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 func issueCommand() *cobra.Command {
@@ -15,27 +16,35 @@ func issueCommand() *cobra.Command {
 		authorityPath string
 		order         provision.Order
 		anyService    bool
+		group         uint16
 		asJSON        bool
 	)
 	cmd := &cobra.Command{
-		Use:   "issue (service NAME... | client NAME SERVICE... | admin NAME)",
-		Short: "Issue a credential for a further service, client or admin",
+		Use:   "issue (service NAME... | client NAME SERVICE... | admin NAME | spare HOST:PORT[@ZONE])",
+		Short: "Issue a credential for a further service, client, admin or spare",
 		Long: `Issue a profile: one file with the cluster's addresses and a new credential.
 
 A service's profile votes for the services that it names, and for no other. A client's may
 address only those that it names. Give each application a client's name of its own.
 Two services' credentials must have all of their names in common, or none.
 
+A spare's lets a machine at that address wait for a seat in a group of four or six. It may be the
+address of an acceptor that has lost its disk together with its profile.
+
 No acceptor needs restarting: they trust whatever the cluster's authority has signed, and know a
 new service once it connects. They then remember it, until its credential is revoked and they restart.`,
 		Example: `  keelwright issue service reefer --authority prod/authority.toml
   keelwright issue client quotes vessel billing --authority prod/authority.toml
-  keelwright issue admin on-call --authority prod/authority.toml --out on-call.toml`,
+  keelwright issue admin on-call --authority prod/authority.toml --out on-call.toml
+  keelwright issue spare 10.0.1.3:7400@east --authority prod/authority.toml`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) < 2 {
 				return errors.New("say what to issue, such as `keelwright issue service reefer` (see `keelwright issue --help`)")
 			}
 			order.Role, order.Names = args[0], args[1:]
+			if cmd.Flags().Changed("group") {
+				order.Group = new(protocol.GroupID(group))
+			}
 			if namesNone := order.Role == "client" && len(order.Names) == 1; namesNone != anyService {
 				return errors.New("nothing was issued: after a client's name, list the services that it may address, or else give --any-service")
 			}
@@ -61,7 +70,8 @@ new service once it connects. They then remember it, until its credential is rev
 	// --replace changes a service's names with no downtime; there is no gain to measure. It is off because two credentials
 	// then overlap until the old one is revoked. Turn it on to add or drop a name. See journal/bugs, core-124.
 	cmd.Flags().BoolVar(&order.Replace, "replace", false, "change a service's names: mark the credentials that share any as replaced")
-	cmd.Flags().StringVarP(&order.Path, "out", "o", "", "the `FILE` to write; by default in services/, clients/ or admins/ beside the authority")
+	cmd.Flags().Uint16Var(&group, "group", 0, "the `ID` of a spare's group, if the cluster has several")
+	cmd.Flags().StringVarP(&order.Path, "out", "o", "", "the `FILE` to write; by default in services/, clients/, admins/ or a spare's own folder, beside the authority")
 	jsonFlag(cmd, &asJSON)
 	return cmd
 }

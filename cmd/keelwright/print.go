@@ -61,6 +61,7 @@ type listing struct {
 	Client    string            `json:"client"`
 	Services  map[string]string `json:"services"`
 	Acceptors []listedAcceptor  `json:"acceptors"`
+	Spares    []listedSpare     `json:"spares,omitempty"`
 }
 
 type listedAcceptor struct {

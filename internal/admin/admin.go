@@ -15,6 +15,8 @@
 //	POST /v1/groups            merges in [Groups], and answers with the result once that is on disk
 //	GET /v1/trust              the [Trust]
 //	POST /v1/trust             takes a signed trust list, and answers with the [Trust] once that is on disk
+//
+// A spare has one path of its own; see spares.go.
 package admin
 
 import (
@@ -57,6 +59,9 @@ type Status struct {
 
 	// Groups are those that it knows of. The API has a path of its own for them.
 	Groups Groups `json:"-"`
+
+	Seats   *Seats   `json:"seats,omitempty"` // of an even group
+	Standby *Standby `json:"-"`               // set, with nothing else but its group, by a machine that has no seat
 
 	// OverTCP counts the sessions that are on TCP, by the holder of their credential.
 	OverTCP map[string]int `json:"over_tcp,omitempty"`

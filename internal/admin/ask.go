@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -159,6 +160,7 @@ func (c *Client) link(id uint16) *http.Transport {
 	if c.links[id] == nil {
 		config := c.keyring.TLS()
 		config.ServerName = pki.AcceptorName(id)
+		c.admitsOnlySeated(config)
 		c.links[id] = &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: requestTimeout / 2}
 	}
 	return c.links[id]
@@ -189,10 +191,10 @@ func (c *Client) request(ctx context.Context, a config.Acceptor, path string, co
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(body))
 	}
-	if from = response.TLS.PeerCertificates[0]; path != trustPath && path != membershipPath {
+	if from = response.TLS.PeerCertificates[0]; path != trustPath && path != membershipPath && path != sparePath {
 		c.catchUp(ctx, a, response.Header.Get(trustVersionHeader))
 	}
-	if err := c.checkNotRevoked(from); err != nil {
+	if err := cmp.Or(c.checkNotRevoked(from), checkSeat(a, path, from)); err != nil {
 		return nil, err
 	}
 	return from, json.Unmarshal(body, into)

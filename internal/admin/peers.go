@@ -32,7 +32,7 @@ func routeMembership(mux *http.ServeMux, keyring *config.Keyring, src Source) {
 // AskPeers gives an acceptor's keyring the trust lists of the others in its profile. It returns the layout of those that no
 // list revokes. It waits for each until ctx ends, since the first to answer may be a thief.
 func AskPeers(ctx context.Context, p *config.Profile, keyring *config.Keyring) (layout protocol.Layout) {
-	c := &Client{profile: p, keyring: keyring}
+	c := &Client{profile: p, keyring: keyring, seeds: p.Acceptors}
 	defer c.forgetLinks()
 	said, from := make([]membership, len(p.Acceptors)), make([]*x509.Certificate, len(p.Acceptors))
 	var wg sync.WaitGroup

@@ -44,10 +44,7 @@ func Serve(ctx context.Context, ln *Listener, keyring *config.Keyring, src Sourc
 
 func adminsOnly(keyring *config.Keyring, open *callers, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		role := pki.RoleAdmin
-		if r.URL.Path == membershipPath {
-			role = pki.RoleAcceptor
-		}
+		role := roleFor(r.URL.Path, r.TLS.PeerCertificates[0])
 		// The handshake has verified the certificate, but a connection can outlast a revocation.
 		credential, err := keyring.Require(r.TLS.PeerCertificates[0], role)
 		if err != nil {
@@ -84,6 +81,9 @@ func routes(keyring *config.Keyring, src Source) http.Handler {
 	routeGroups(mux, src)
 	routeTrust(mux, keyring, src)
 	routeMembership(mux, keyring, src)
+	if giver, ok := src.(SeatGiver); ok {
+		routeSpares(mux, keyring, giver)
+	}
 	return mux
 }
 

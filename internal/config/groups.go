@@ -30,8 +30,8 @@ func (a Acceptor) Host() protocol.Host {
 }
 
 // NextGeneration is that of a machine which replaces another. Its high half counts replacements,
-// and its low half orders two of one machine that are made at once.
-func NextGeneration(old uint64) uint64 { return (old>>32+1)<<32 | uint64(rand.Uint32()) }
+// and its low half orders two of one machine that are made at once, above any spare.
+func NextGeneration(old uint64) uint64 { return (old>>32+1)<<32 | 1<<31 | uint64(rand.Uint32()) }
 
 // Replacements is how many machines the acceptor had before this one.
 func (a Acceptor) Replacements() uint64 { return a.Generation >> 32 }

@@ -47,13 +47,15 @@ type Profile struct {
 	Identity  pki.Identity
 	GroupSize int             // of an acceptor's own group; for anybody else, of the largest that is listed
 	Acceptors []Acceptor      // by id; any one that runs tells of the rest
-	Server    *ServerSettings // for acceptors only
+	Server    *ServerSettings // for acceptors and spares only
 
 	ca         *x509.Certificate
 	credential tls.Certificate
 	trust      *pki.Trust
 	path       string      // empty unless it was loaded
 	revoked    []pki.KeyID // what was in the file beside it then; see revoked.go
+
+	seatCertificate *tls.Certificate // shown in place of the credential, in a seat that the group has given
 
 	// See pem.go.
 	issuer   *pki.Issuer    // nil unless an external one is trusted
@@ -68,6 +70,9 @@ type ServerSettings struct {
 	Dir          string        // the data directory; [Load] resolves it against the profile's folder
 	Retention    time.Duration // how long outcomes can be looked up
 	VoteDeadline time.Duration // how long a service has to vote
+	SpareAfter   time.Duration // how long a seat is silent before it is given to a spare; 0 is the default
+
+	Address, Zone string // of a spare
 
 	Services   []string // those issued so far; any other becomes known when it connects
 	GroupToken uint64   // see [protocol.Group]
@@ -105,7 +110,7 @@ func (p *Profile) Credential() pki.Credential {
 	if p.external.Key != "" {
 		return p.external
 	}
-	return pki.CredentialOf(p.Identity, p.credential.Leaf, p.ca)
+	return pki.CredentialOf(p.ownIdentity(), p.credential.Leaf, p.ca)
 }
 
 // Inform gives the profile an authority's latest list and its external issuer, and reports whether that is news.
@@ -126,6 +131,8 @@ func (p *Profile) check() error {
 		return err
 	}
 	switch isAcceptor := p.Identity.Role == pki.RoleAcceptor; {
+	case p.Identity.Role == pki.RoleSpare:
+		return p.checkSpare()
 	case !isAcceptor && p.Server != nil:
 		return fmt.Errorf("[server] is for acceptors, and this credential has the %s role", p.Identity.Role)
 	case !isAcceptor && largestGroup(p.Acceptors) > p.GroupSize:
@@ -150,6 +157,8 @@ func (s *ServerSettings) check() error {
 		return errors.New("server.dir must name the data directory")
 	case s.Retention <= 0:
 		return fmt.Errorf("the retention must be positive, not %v", s.Retention)
+	case s.SpareAfter != 0 && s.SpareAfter < MinSpareAfter:
+		return fmt.Errorf("spare_after must be at least %v, not %v", MinSpareAfter, s.SpareAfter)
 	case s.VoteDeadline <= 0:
 		return fmt.Errorf("the vote deadline must be positive, not %v", s.VoteDeadline)
 	case s.VoteDeadline > MaxVoteDeadline:

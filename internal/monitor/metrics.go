@@ -42,8 +42,13 @@ func (c *collector) Collect(ch chan<- prometheus.Metric) {
 		ch <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
+	if s.Standby != nil {
+		output{ch, prometheus.Labels{"spare": s.Standby.Name, "group": fmt.Sprint(protocol.AcceptorID(s.Acceptor).Group())}}.standby(s.Standby)
+		return
+	}
 	out := output{ch, prometheus.Labels{"acceptor": fmt.Sprint(s.Acceptor), "group": fmt.Sprint(protocol.AcceptorID(s.Acceptor).Group())}}
 	out.health(s)
+	out.seats(s)
 	out.transactions(s)
 	out.link(s.Link)
 	out.rejections(s.Rejected)

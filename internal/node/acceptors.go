@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/x509"
 
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/transport"
@@ -56,6 +57,14 @@ func (n *Node) dialedByLower(other protocol.AcceptorID, p transport.Peer) bool {
 func (n *Node) Replaced(id pki.Identity) bool {
 	layout := n.known.Load()
 	return layout != nil && id.Role == pki.RoleAcceptor && layout.Replaced(acceptorIdentity(id))
+}
+
+// checkSeat turns away a spare, and a claim to a seat that has not been given. Whoever has lost one is told so instead.
+func (n *Node) checkSeat(id pki.Identity) error {
+	if id.Role == pki.RoleSpare || id.Seated() && !n.Replaced(id) && !config.Admits(config.Acceptors(n.seeds, n.layout), id) {
+		return config.ErrNoSeat
+	}
+	return nil
 }
 
 // rejectReplaced sends a replaced machine the layout, which makes it stop. Nothing that it says is read but a trust list.

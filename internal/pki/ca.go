@@ -101,7 +101,7 @@ func (ca *CA) Issue(cluster string, id Identity, validFor time.Duration) (tls.Ce
 func (ca *CA) IssueInTerm(cluster string, id Identity, validFor time.Duration, term KeyID) (tls.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.Name, SerialNumber: string(term)},
-		URIs:        []*url.URL{id.uri(cluster)},
+		URIs:        []*url.URL{id.URI(cluster)},
 		NotAfter:    ca.Cert.NotAfter,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

@@ -19,9 +19,10 @@ const (
 	RoleService                  // votes, for the services that it names
 	RoleClient                   // submits transactions and looks them up
 	RoleAdmin                    // uses the admin API and looks transactions up
+	RoleSpare                    // waits for its group to give it a seat; see seat.go
 )
 
-var roleNames = []string{"none", "acceptor", "service", "client", "admin"}
+var roleNames = []string{"none", "acceptor", "service", "client", "admin", "spare"}
 
 func (r Role) String() string {
 	if int(r) >= len(roleNames) {
@@ -46,11 +47,12 @@ const (
 // the same as a SPIFFE ID; see [Identity.SPIFFEID].
 type Identity struct {
 	Role     Role
-	Acceptor uint16   // for an acceptor, its id
+	Acceptor uint16   // for an acceptor, its id; for a spare, the first of its group
 	Services []string // those that a service serves, or that a client may address (none means all)
 	Name     string   // for logs
 
-	Generation uint64 // for an acceptor; it rises when its machine is replaced
+	Generation uint64  // for an acceptor; it rises when its machine is replaced
+	By         Machine // for a seat certificate, the machine that claims the seat
 }
 
 const (
@@ -91,7 +93,13 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	role, name, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
 	id := newIdentity(role, name)
 	if generation, ok := strings.CutPrefix(uri.RawQuery, "generation="); ok && id.Role == RoleAcceptor {
+		generation, by, seated := strings.Cut(generation, "&by=")
 		var err error
+		if seated {
+			if id.By, err = parseMachine(by); err != nil {
+				return Identity{}, fmt.Errorf("the certificate's claim to a seat: %w", err)
+			}
+		}
 		if id.Generation, err = strconv.ParseUint(generation, 10, 63); err != nil {
 			return Identity{}, fmt.Errorf("the certificate's generation: %w", err)
 		}
@@ -114,6 +122,8 @@ func newIdentity(role, name string) Identity {
 	if id.Role == RoleAcceptor {
 		n, _ := strconv.ParseUint(strings.TrimPrefix(name, acceptorPrefix), 10, 16)
 		id.Acceptor = uint16(n)
+	} else if id.Role == RoleSpare {
+		id.Acceptor, _ = firstSeatOf(name)
 	}
 	return id
 }
@@ -134,21 +144,32 @@ func CheckHolder(holder string) error {
 	return id.Check()
 }
 
-func (id Identity) uri(cluster string) *url.URL {
+// URI is how a certificate of the cluster's own carries the identity.
+func (id Identity) URI(cluster string) *url.URL {
 	uri := &url.URL{Scheme: uriScheme, Host: cluster, Path: "/" + id.Role.String() + "/" + id.Name}
 	if len(id.Services) > 0 {
 		uri.RawQuery = "services=" + strings.Join(id.Services, ",")
 	} else if id.Generation > 0 {
 		uri.RawQuery = "generation=" + strconv.FormatUint(id.Generation, 10)
 	}
+	if id.Seated() {
+		uri.RawQuery += id.By.query()
+	}
 	return uri
 }
 
 // Check reports whether a certificate may carry the identity.
 func (id Identity) Check() error {
-	switch {
-	case id.Role < RoleAcceptor || id.Role > RoleAdmin:
-		return errors.New("the role is not acceptor, service, client or admin")
+	if id.Seated() {
+		if err := id.checkSeat(); err != nil {
+			return err
+		}
+	}
+	switch _, spareName := firstSeatOf(id.Name); {
+	case id.Role < RoleAcceptor || id.Role > RoleSpare:
+		return errors.New("the role is not acceptor, service, client, admin or spare")
+	case id.Role == RoleSpare && (!spareName || len(id.Services) > 0 || id.Generation > 0):
+		return fmt.Errorf("a spare's credential has only a name, such as %s, and %.80q is none", SpareName(0, 0), id.Name)
 	case id.Role == RoleAcceptor && id.Name != AcceptorName(id.Acceptor):
 		return fmt.Errorf("%.80q is not an acceptor's name, such as %s", id.Name, AcceptorName(id.Acceptor))
 	case id.Role == RoleService && len(id.Services) == 0:

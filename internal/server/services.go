@@ -60,6 +60,13 @@ func (s *servicesFile) names(revoked func(name, key string) bool) []string {
 	return slices.Sorted(maps.Keys(s.keys))
 }
 
+// known is like names, but forgets none.
+func (s *servicesFile) known(revoked func(name, key string) bool) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.keys)), func(name string) bool { return revoked(name, s.keys[name]) })
+}
+
 // isRevoked reports whether the next start will leave a service out.
 func (s *servicesFile) isRevoked(name string, revoked func(name, key string) bool) bool {
 	s.mu.Lock()

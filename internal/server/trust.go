@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -42,6 +43,16 @@ func (t *trustFile) restore() error {
 		err = t.keyring.Restore(signed)
 	}
 	return errors.Join(err, revokedErr)
+}
+
+// restoreOrWarn fails only for a later release's list. Going on would readmit the credentials that it revokes, and overwrite it.
+func (t *trustFile) restoreOrWarn(logger *slog.Logger) error {
+	if err := t.restore(); errors.Is(err, pki.ErrVersion) {
+		return fmt.Errorf("%s: %w", t.dir.join(trustName), err)
+	} else if err != nil {
+		logger.Error("cannot read the trust list; using the profile's until a peer sends a later one", "err", err)
+	}
+	return nil
 }
 
 // read returns nil for a file that is missing.

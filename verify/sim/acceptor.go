@@ -36,6 +36,10 @@ type acceptor struct {
 	wholeFrom int           // and since it was last emptied or damaged, which an old disk is not
 	lostAt    time.Duration // when that was
 
+	credential pki.Machine // of a spare
+	generation uint64      // of the seat that it was given
+	seatedIn   protocol.Layout
+
 	memory            memory // as its latest boot began
 	toResume, resumed bool   // its next boot, or this one, is that one again
 
@@ -99,7 +103,7 @@ func (a *acceptor) start() {
 		Acceptor: coreacceptor.Config{
 			Self: a.member, Size: len(a.group.members), Services: w.services,
 			Group: a.group.id, Layout: profile,
-			VoteDeadline: w.voteDeadline, Retention: w.retention, Epochs: w.epochs,
+			VoteDeadline: w.voteDeadline, Retention: w.retention, Epochs: w.epochs, SpareAfter: w.spareAfter,
 			Rand: rand.New(rand.NewPCG(seed, 0)), Revoked: w.isRevoked,
 		},
 		Transport: a.transport(), FS: a.fs, LogDir: logDir, Log: a.logOptions(), Archive: a.archive,
@@ -149,6 +153,7 @@ func (a *acceptor) stepped() {
 	} else if err != nil {
 		a.w.violate("a sound disk is usable", "%s: %v", a.name, err)
 	}
+	a.noteSeats()
 	a.stopIfSuperseded()
 	if a.dirty = a.boot.NeedsSync() || a.dirty; a.dirty && !a.syncing {
 		a.dirty, a.syncing = false, true

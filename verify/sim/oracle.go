@@ -189,6 +189,8 @@ func (w *world) onRecord(a *acceptor, m protocol.Message) {
 	switch r := m.(type) {
 	case protocol.Bindings:
 		w.noteBindings(a, r.All)
+	case protocol.SeatVote:
+		w.onSeatVote(a, r)
 	case protocol.SeriesRecord:
 		w.noteListed(a, r.Series.ID, r.Series.Dropped)
 		if marks := a.reaches[r.Series.ID]; len(marks) == 0 || marks[len(marks)-1].reach < r.Series.Reach {

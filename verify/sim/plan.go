@@ -53,6 +53,9 @@ type plan struct {
 	longest     time.Duration // of one fault
 	kinds       []int         // indexes into faultKinds, repeated by weight
 
+	spareAfter time.Duration // 0 unless there are spares; see spares.go
+	sparesOnly bool          // no disk is harmed, so they alone could lose an epoch
+
 	stepsPlan
 
 	contentious  bool // see contention.go

@@ -17,7 +17,7 @@ const replacesEvery = 8
 
 func (w *world) planReplacement() {
 	old := w.groups[len(w.groups)-1].victim
-	spare := &acceptor{group: old.group, member: old.member, disk: disk{archive: newMemArchive()}, replaces: old}
+	spare := &acceptor{group: old.group, member: old.member, disk: disk{archive: newMemArchive()}, replaces: old, generation: 1}
 	spare.process = w.addProcess(spare, pki.RoleAcceptor, old.name, nil)
 	spare.certificate.URIs[0].RawQuery = "generation=1"
 	spare.name, spare.switchedOff = old.name+"-replacement", true
@@ -55,7 +55,7 @@ func (w *world) replace(old, spare *acceptor) {
 // founder is the machine that the member began on, which is the one that profiles list.
 func (a *acceptor) founder() *acceptor {
 	if a.replaces != nil {
-		return a.replaces
+		return a.replaces.founder()
 	}
 	return a
 }
@@ -64,6 +64,9 @@ func (a *acceptor) replaced() bool { return a.group.members[a.member] != a }
 
 // profile is the layout that a machine starts with.
 func (a *acceptor) profile() protocol.Layout {
+	if len(a.seatedIn.Groups) > 0 {
+		return a.seatedIn
+	}
 	own := a.group.founding()
 	if a.replaces != nil {
 		own.Hosts[a.member] = protocol.Host{Address: a.address.String(), Generation: 1}

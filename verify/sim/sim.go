@@ -19,7 +19,7 @@
 // writes (lost_writes.go). Before those, from [FirstResumeSeed] on, acceptors are resumed from snapshots (resumes.go).
 // From [FirstEvenSeed] on all of that comes again, in even groups (even.go), and from [FirstResizedSeed] on
 // in a cluster that moves to groups of other sizes (resize.go). From [FirstLostZoneSeed] on, two disks of an even
-// group lose their last writes (lost_zone.go).
+// group lose their last writes (lost_zone.go). From [FirstSpareSeed] on, it gives seats to spares (spares.go).
 package sim
 
 import (

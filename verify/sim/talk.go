@@ -46,7 +46,7 @@ func (p *process) hasAddress(a *acceptor) bool {
 		return true
 	}
 	g, ok := p.machine.Layout().Group(a.group.id)
-	return ok && (a.replaces == nil || g.Hosts[a.member].Generation > 0)
+	return ok && (a.replaces == nil || g.Hosts[a.member].Generation >= a.generation)
 }
 
 // noteWhoCanTalk follows every change to a process or a link.

@@ -42,6 +42,7 @@ type world struct {
 	hostility
 	lostWrites
 	lostZone
+	spares
 	heldShares map[reflect.Type]float64 // of each kind of message; see contention.go
 	round      int
 	faults     []*fault
@@ -74,7 +75,10 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, marked: knownBugs, oracle: newOracle()}
 	w.plan = drawPlan(w.dice)
-	if seed >= FirstLostZoneSeed {
+	if seed >= FirstSpareSeed {
+		seed = (seed - FirstSpareSeed) % FirstRestoreSeed
+		w.withSpares(w.dice)
+	} else if seed >= FirstLostZoneSeed {
 		seed = (seed - FirstLostZoneSeed) % FirstStepsSeed
 		w.withLostZone(w.dice)
 	} else if seed >= FirstResizedSeed {
@@ -118,7 +122,9 @@ func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 		w.addClient()
 	}
 	w.saved = map[*acceptor]protocol.Layout{}
-	if seed%replacesEvery == 0 && !w.manyWipes && !w.restores && !w.losesWrites && !w.losesAZone {
+	if w.spareAfter > 0 {
+		w.addSpares()
+	} else if seed%replacesEvery == 0 && !w.manyWipes && !w.restores && !w.losesWrites && !w.losesAZone {
 		w.planReplacement()
 	}
 	w.wire()

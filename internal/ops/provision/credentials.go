@@ -57,11 +57,12 @@ func deliver(ctx context.Context, authority string, validFor time.Duration, issu
 
 // An Order asks for a further profile.
 type Order struct {
-	Role     string        // service, client or admin
-	Names    []string      // a service's names; or a client's, and then those that it may address; or an admin's
-	Path     string        // by default in services/, clients/ or admins/ beside the authority
-	ValidFor time.Duration // by default as the authority says
-	Replace  bool          // of the credentials whose names overlap a service's
+	Role     string            // service, client, admin or spare
+	Names    []string          // a service's names; or a client's, and then those that it may address; or an admin's; or a spare's place
+	Group    *protocol.GroupID // a spare's; it may be left out if there is one
+	Path     string            // by default in services/, clients/ or admins/ beside the authority
+	ValidFor time.Duration     // by default as the authority says
+	Replace  bool              // of the credentials whose names overlap a service's
 }
 
 // Issue writes a new profile, enters it in the authority's ledger, and returns it with its path.
@@ -84,6 +85,10 @@ func (o Order) issue(a *config.Authority) (*config.Profile, error) {
 	switch {
 	case len(o.Names) == 0:
 		return nil, errors.New("a credential needs a name")
+	case o.Role == "spare":
+		return o.issueSpare(a)
+	case o.Group != nil:
+		return nil, errors.New("only a spare's credential is for one group")
 	case o.Role == "service":
 		if err := a.ClearOverlaps(o.Names, o.Replace); err != nil {
 			return nil, err
@@ -96,7 +101,18 @@ func (o Order) issue(a *config.Authority) (*config.Profile, error) {
 	case o.Role == "admin":
 		return nil, errors.New("an admin's credential takes one name")
 	}
-	return nil, fmt.Errorf("cannot issue for %q: the roles are service, client and admin", o.Role)
+	return nil, fmt.Errorf("cannot issue for %q: the roles are service, client, admin and spare", o.Role)
+}
+
+func (o Order) issueSpare(a *config.Authority) (*config.Profile, error) {
+	first, last := a.Acceptors[0].Group(), a.Acceptors[len(a.Acceptors)-1].Group()
+	switch {
+	case len(o.Names) != 1:
+		return nil, errors.New("a spare's credential takes one HOST:PORT, or HOST:PORT@ZONE")
+	case o.Group == nil && first != last:
+		return nil, errors.New("the cluster has several groups, so give the spare's with --group")
+	}
+	return a.Spare(*cmp.Or(o.Group, &first), o.Names[0])
 }
 
 // A Rotation is a profile that has been given a new credential.

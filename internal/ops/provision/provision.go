@@ -6,6 +6,7 @@
 //	services/NAME.toml        one for each service
 //	acceptor-N/acceptor.toml  each acceptor-N is copied whole to its machine
 //	acceptor-N/data/
+//	spare-G-N/acceptor.toml   likewise, for a spare of group G
 package provision
 
 import (
@@ -14,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,6 +41,9 @@ func (f Folder) Service(name string) string { return f.issued(pki.RoleService, n
 
 // issued returns where a service's profile is kept, or a further client's or admin's.
 func (f Folder) issued(role pki.Role, name string) string {
+	if role == pki.RoleSpare {
+		return f.Spare(name)
+	}
 	return filepath.Join(f.dirOf(role), name+".toml")
 }
 
@@ -46,6 +51,9 @@ func (f Folder) dirOf(role pki.Role) string { return f.Join(role.String() + "s")
 
 // Acceptor returns the path of an acceptor's profile.
 func (f Folder) Acceptor(id uint16) string { return f.Join(pki.AcceptorName(id), "acceptor.toml") }
+
+// Spare returns the path of a spare's profile.
+func (f Folder) Spare(name string) string { return f.Join(name, "acceptor.toml") }
 
 // Join returns a path inside the folder.
 func (f Folder) Join(elem ...string) string { return filepath.Join(string(f), filepath.Join(elem...)) }
@@ -61,11 +69,25 @@ func Create(f Folder, addresses []string, settings config.ServerSettings) (*conf
 	return authority, Populate(f, authority, settings)
 }
 
-// Populate is like [Create], for an authority that has just been founded.
-func Populate(f Folder, authority *config.Authority, settings config.ServerSettings) error {
+// Populate is like [Create], for an authority that has just been founded. It also makes a spare for each further place.
+func Populate(f Folder, authority *config.Authority, settings config.ServerSettings, spares ...string) error {
 	profiles, err := issueAll(f, authority, settings)
 	if err != nil {
 		return err
+	}
+	places := slices.Clone(spares)
+	for _, a := range authority.Acceptors {
+		places = append(places, a.Address)
+	}
+	if err := config.CheckPlaces(places...); err != nil {
+		return err
+	}
+	for _, place := range spares {
+		p, err := authority.Spare(0, place)
+		if err != nil {
+			return err
+		}
+		profiles[f.Spare(p.Identity.Name)] = p
 	}
 	if entries, err := os.ReadDir(string(f)); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and a cluster is never written over anything: choose another folder", f)
