@@ -103,6 +103,9 @@ func prepareSpread(dir string, s *scenario.Scenario, place Placement, drain time
 
 // checkSpreadable allows only what a process can do to itself without knowing who is where.
 func checkSpreadable(s *scenario.Scenario) error {
+	if s.Cluster.Spares > 0 {
+		return errors.New("spares cannot be run on separate machines, since the lab must watch the seats")
+	}
 	if c := s.Cluster; c.System != "keelwright" || c.Store != "embedded" {
 		return errors.New("only Keelwright itself, on the embedded store, runs on separate machines")
 	}

@@ -51,7 +51,7 @@ func NewConditions(run *history.Run) (*Conditions, error) {
 	}
 	for i, p := range run.Processes {
 		c.index[p.Name] = i
-		if p.Role == history.RoleAcceptor {
+		if p.Role == history.RoleAcceptor && !p.Spare {
 			if p.Group < 0 || p.Group > len(c.groups) {
 				return nil, fmt.Errorf("%s is in group %d, and groups must be listed in order", p.Name, p.Group)
 			} else if p.Group == len(c.groups) {
@@ -92,14 +92,35 @@ func NewConditions(run *history.Run) (*Conditions, error) {
 		}
 		edges = append(edges, g.Retired)
 	}
+	for _, s := range run.Seatings {
+		if s.Process == "" {
+			continue
+		}
+		if !c.is(s.Process, history.RoleAcceptor) || s.Group >= len(c.groups) || s.Member >= len(c.groups[s.Group].acceptors) {
+			return nil, fmt.Errorf("%q cannot have taken seat %d of group %d", s.Process, s.Member, s.Group)
+		}
+		// The spare lacks what the seat's earlier disk held.
+		c.groups[s.Group].losses, edges = append(c.groups[s.Group].losses, diskLoss{s.At, 1 << s.Member}), append(edges, s.At)
+	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for g := range c.groups {
 		for i := range edges[1:] {
-			c.groups[g].phases = append(c.groups[g].phases, c.phase(c.groups[g].acceptors, Span{edges[i], edges[i+1]}))
+			c.groups[g].phases = append(c.groups[g].phases, c.phase(c.seated(g, edges[i]), Span{edges[i], edges[i+1]}))
 		}
 	}
 	return c, nil
+}
+
+// seated returns the process in each of a group's seats at a time.
+func (c *Conditions) seated(group int, at history.Time) []int {
+	processes := slices.Clone(c.groups[group].acceptors)
+	for _, s := range c.run.Seatings { // those of one seat are in order
+		if s.Group == group && s.Process != "" && s.At <= at && s.Member < len(processes) {
+			processes[s.Member] = c.process(s.Process)
+		}
+	}
+	return processes
 }
 
 func (c *Conditions) addFault(f history.Fault) error {
@@ -125,7 +146,7 @@ func (c *Conditions) addFault(f history.Fault) error {
 			c.deaths[p] = append(c.deaths[p], f.Start)
 		}
 		g := &c.groups[c.run.Processes[p].Group]
-		if a := slices.Index(g.acceptors, p); effect.losesDisk && a >= 0 {
+		if a := slices.Index(c.seated(c.run.Processes[p].Group, f.Until()), p); effect.losesDisk && a >= 0 {
 			// The event is "kill, and restart with" another disk, so the loss comes with the restart.
 			g.losses = append(g.losses, diskLoss{f.Until(), 1 << a})
 		}

@@ -24,6 +24,13 @@ func analyse(run *history.Run, h *history.History) (*Report, error) {
 	}
 	seconds := (run.End.Sub(run.Start) + time.Second - 1) / time.Second
 	a := &analysis{run, conditions, &Report{Name: run.Name, Seed: run.Seed, Scenario: run.Scenario, Seconds: make([]Second, seconds)}}
+	for _, s := range run.Seatings {
+		took := millis(s.Healed.Sub(s.Due))
+		if s.Healed == history.Never {
+			took = infinite
+		}
+		a.report.Healed = max(a.report.Healed, took)
+	}
 	for _, back := range run.Returns {
 		took := millis(back.CaughtUp.Sub(back.At))
 		if back.CaughtUp == history.Never {

@@ -44,6 +44,7 @@ type Report struct {
 	LongestGap     Millis      `json:"longest_gap_ms"`      // the longest time in which no bystander was told committed
 	PeakInDoubt    int         `json:"peak_in_doubt"`       // the most transactions that held a lock at once, in services under no fault
 	Settle         Millis      `json:"settle_ms"`           // the longest that any transaction was pending under P4's condition
+	Healed         Millis      `json:"healed_ms"`           // from when a spare was due until it served and no earlier series was open: 0 if none was, null if the run ended first
 	CatchUp        Millis      `json:"catch_up_ms"`         // from a zone's return until no list is missing: at least 1,000, 0 if none returned, null if the run ended first
 	FrozenLocks    int         `json:"frozen_locks"`        // held for over 5 s by a service under no fault that could talk to a majority; violations in an even group
 	Ballots        Ballots     `json:"ballots"`             // above 0, less those of closings and of bookings with a drawn "no"

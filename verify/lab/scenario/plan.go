@@ -31,6 +31,7 @@ type Process struct {
 	Clients  []int  `json:"clients,omitempty"`
 	Group    int    `json:"group,omitempty"`   // of an acceptor
 	Member   int    `json:"member,omitempty"`  // and its number there
+	Spare    bool   `json:"spare,omitempty"`   // it has no seat at first, and Member is its number among all the spares
 	Replica  int    `json:"replica,omitempty"` // replicas of the same services are listed together
 	Shard    bool   `json:"shard,omitempty"`   // of a service, whose number [history.Service.Whole] gives
 }
@@ -178,6 +179,12 @@ func (s *Scenario) deal(faults []Fault) []Process {
 		add(Acceptor, i, fmt.Sprint("acceptor-", i), nil)
 		processes[i].Group, processes[i].Member = i/c.Acceptors, i%c.Acceptors
 	}
+	for i := range c.count(Spare) {
+		add(Acceptor, len(processes), fmt.Sprint("spare-", i), nil)
+		p := &processes[len(processes)-1]
+		p.Spare, p.Group, p.Member = true, i/c.Spares, i
+		p.Zone = ((p.Group+1)*c.Acceptors + i%c.Spares) % c.Zones
+	}
 	for i, services := range shared {
 		replicate(i, fmt.Sprint("services-", i), services)
 	}
@@ -230,6 +237,8 @@ func (p Process) matches(sel Selector) bool {
 		return sel.Index == p.Zone
 	case sel.Kind == Replica:
 		return p.Kind == Service && (sel.Index == All || sel.Index == p.Replica)
+	case p.Spare:
+		return sel.Kind == Spare && (sel.Index == All || sel.Index == p.Member)
 	case sel.Kind != p.Kind:
 		return false
 	case sel.Index == All:

@@ -53,6 +53,10 @@ type Cluster struct {
 	Clients          int      `toml:"clients" json:"clients"`
 	Zones            int      `toml:"zones" json:"zones"`
 
+	// Spares wait for a seat in each group. SpareAfter is how long that is silent first; 0 leaves the product's default.
+	Spares     int      `toml:"spares" json:"spares,omitempty"`
+	SpareAfter Duration `toml:"spare_after" json:"spare_after,omitzero"`
+
 	// ClientProcesses is how many processes the clients share. 0 gives each its own.
 	ClientProcesses int `toml:"client_processes" json:"client_processes,omitempty"`
 	// OwnSockets gives each service a credential, a socket and sessions of its own, though it shares a process and a store.

@@ -13,6 +13,7 @@ type Kind string
 // The kinds.
 const (
 	Acceptor Kind = "acceptor"
+	Spare    Kind = "spare" // a process of the kind Acceptor that begins with no seat
 	Service  Kind = "service"
 	Client   Kind = "client"
 	Zone     Kind = "zone"
@@ -51,7 +52,7 @@ func (s *Selector) UnmarshalText(text []byte) error {
 	s.Kind = Kind(kind)
 	n, err := strconv.ParseUint(index, 10, 31)
 	switch {
-	case !slices.Contains([]Kind{Acceptor, Service, Client, Zone, Replica, Database}, s.Kind):
+	case !slices.Contains([]Kind{Acceptor, Spare, Service, Client, Zone, Replica, Database}, s.Kind):
 		return fmt.Errorf("unknown selector %q: it must begin with acceptor, service, client, zone, replica or database", text)
 	case err == nil:
 		s.Index = int(n)
@@ -72,6 +73,8 @@ func (c Cluster) count(kind Kind) int {
 	switch kind {
 	case Acceptor:
 		return c.Acceptors * c.Groups
+	case Spare:
+		return c.Spares * c.Groups
 	case Service, Database:
 		return c.Services
 	case Client:

@@ -32,17 +32,20 @@ const operatorPatience = time.Second
 
 // acceptorsOf lists the acceptors of the groups up to and including one.
 func acceptorsOf(nodes []Node, lastGroup int) (acceptors []config.Acceptor) {
-	zoned := slices.ContainsFunc(nodes, func(n Node) bool { return n.Zone > 0 })
 	for _, n := range nodes {
-		if n.Kind == scenario.Acceptor && n.Group <= lastGroup {
-			a := config.Acceptor{ID: acceptorID(n), Address: n.Address.String()}
-			if zoned {
-				a.Zone = strconv.Itoa(n.Zone)
-			}
-			acceptors = append(acceptors, a)
+		if n.Kind == scenario.Acceptor && !n.Spare && n.Group <= lastGroup {
+			acceptors = append(acceptors, config.Place(protocol.AcceptorID(acceptorID(n)), placeOf(n, nodes)))
 		}
 	}
 	return acceptors
+}
+
+// placeOf is a node's address, and its zone if the run has several.
+func placeOf(n Node, nodes []Node) string {
+	if slices.ContainsFunc(nodes, func(n Node) bool { return n.Zone > 0 }) {
+		return n.Address.String() + "@" + strconv.Itoa(n.Zone)
+	}
+	return n.Address.String()
 }
 
 func acceptorID(n Node) uint16 {
@@ -54,18 +57,25 @@ func OperatorOf(nodes []Node) Node {
 	return Node{Process: scenario.Process{Name: "operator"}, Dir: nodes[0].Dir}
 }
 
+func operatorsClient(nodes []Node) (*admin.Client, error) {
+	profile, err := config.Load(OperatorOf(nodes).Profile())
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(profile)
+	if err == nil {
+		client.Timeout = operatorPatience
+	}
+	return client, err
+}
+
 // operate makes a change. One that is refused is tried again, since the reason is a fault that
 // may pass.
 func operate(ctx context.Context, nodes []Node, say func(string), change func(*reconfig.Operator) error) error {
-	profile, err := config.Load(OperatorOf(nodes).Profile())
+	client, err := operatorsClient(nodes)
 	if err != nil {
 		return err
 	}
-	client, err := admin.NewClient(profile)
-	if err != nil {
-		return err
-	}
-	client.Timeout = operatorPatience
 	var step, refusal string
 	o := &reconfig.Operator{Client: client, Report: func(p reconfig.Progress) {
 		if p.Step != step {

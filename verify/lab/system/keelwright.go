@@ -33,7 +33,7 @@ func (product) Found(c scenario.Cluster, nodes []Node) error {
 func issueProfiles(c scenario.Cluster, nodes []Node, format func(*config.Profile) error) error {
 	var addresses, issued []string
 	for _, n := range nodes {
-		if n.Kind == scenario.Acceptor && n.Group == 0 {
+		if n.Kind == scenario.Acceptor && !n.Spare && n.Group == 0 {
 			addresses = append(addresses, n.Address.String())
 		}
 		if n.Replica == 0 {
@@ -64,13 +64,17 @@ func issueProfiles(c scenario.Cluster, nodes []Node, format func(*config.Profile
 			return err
 		}
 		var profile *config.Profile
-		switch n.Kind {
-		case scenario.Acceptor:
-			settings := config.ServerSettings{Dir: n.Dir, Retention: c.Retention.Duration, Services: issued}
+		switch {
+		case n.Spare:
+			if profile, err = authority.Spare(protocol.GroupID(n.Group), placeOf(n, nodes)); err == nil {
+				profile.Server.Dir = n.Dir
+			}
+		case n.Kind == scenario.Acceptor:
+			settings := config.ServerSettings{Dir: n.Dir, Retention: c.Retention.Duration, SpareAfter: c.SpareAfter.Duration, Services: issued}
 			if profile, err = authority.Acceptor(acceptorID(n), settings); err == nil {
 				err = format(profile)
 			}
-		case scenario.Service:
+		case n.Kind == scenario.Service:
 			profile, err = authority.Service(serviceNames(n)...)
 		default:
 			profile, err = authority.Client(n.Name)
@@ -103,7 +107,7 @@ func (p product) Accept(ctx context.Context, n Node, opts AcceptOptions) error {
 	if err != nil {
 		return err
 	}
-	options := server.Options{FS: opts.FS, Logger: p.logger, Ready: opts.Ready, OnBallot: func(id [protocol.IDBytes]byte) { opts.Ballot(id) }}
+	options := server.Options{FS: opts.FS, Logger: p.logger, Ready: opts.Ready, Standby: opts.Ready, OnBallot: func(id [protocol.IDBytes]byte) { opts.Ballot(id) }}
 	err = server.Run(ctx, profile, options)
 	if !opts.LostDisk || !errors.Is(err, server.ErrNotFormatted) {
 		return err
