@@ -27,6 +27,11 @@ const fleetStatus = "status -p admin.toml"
 
 // newFleet deals the acceptors to any zones in turn.
 func newFleet(t *testing.T, size int, zones ...string) *fleet {
+	return newFleetWith(t, size, "", zones...)
+}
+
+// newFleetWith gives init some more flags.
+func newFleetWith(t *testing.T, size int, flags string, zones ...string) *fleet {
 	s := newShell(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancel)
@@ -35,7 +40,7 @@ func newFleet(t *testing.T, size int, zones ...string) *fleet {
 	for i := 0; i < size && len(zones) > 0; i++ {
 		addresses[i] += "@" + zones[i%len(zones)]
 	}
-	s.ok("init c --services yard,vessel --acceptors " + strings.Join(addresses[:size], ","))
+	s.ok("init c --services yard,vessel --acceptors " + strings.Join(addresses[:size], ",") + " " + flags)
 	// The service, the client and whoever watches the cluster have copies, as on machines of their own.
 	for _, name := range []string{"services/yard.toml", "client.toml", "admin.toml"} {
 		if err := os.WriteFile(filepath.Join(s.dir, filepath.Base(name)), must(os.ReadFile(filepath.Join(s.dir, "c", name))), 0o600); err != nil {
@@ -57,7 +62,11 @@ func newFleet(t *testing.T, size int, zones ...string) *fleet {
 
 // serve starts a machine, which unlike one of [shell.start] may stop by itself.
 func (c *fleet) serve(id int, suffix string) {
-	cmd := c.command(fmt.Sprintf("serve -p c/acceptor-%d%s/acceptor.toml", id, suffix))
+	c.run(id, fmt.Sprintf("serve -p c/acceptor-%d%s/acceptor.toml", id, suffix))
+}
+
+func (c *fleet) run(id int, line string) {
+	cmd := c.command(line)
 	cmd.Stderr = must(os.Create(filepath.Join(c.dir, fmt.Sprintf("%d.log", id))))
 	defer cmd.Stderr.(*os.File).Close()
 	if err := cmd.Start(); err != nil {

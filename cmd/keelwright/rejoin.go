@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 )
 
@@ -24,8 +25,9 @@ func rejoinCommand() *cobra.Command {
 		Use:   "rejoin",
 		Short: "Make a new data directory for an acceptor that lost its disk",
 		Long: `Make a new data directory for an acceptor whose old one is gone. A usable one is refused.
-So is a profile that lists a machine which the other acceptors have replaced. If none
-of them answers, give --authority, which has every replacement and revocation.
+The other acceptors tell of any machine that has been replaced since the profile was made. If none
+of them answers, give --authority, which has every revocation and every operator's replacement.
+If the profile is gone too, see "keelwright issue spare" or "keelwright replace".
 
 The directory records that earlier votes were lost, so that their absence is never taken for
 "never voted". Once started, the acceptor takes part in new transactions and copies past
@@ -40,8 +42,8 @@ shows every acceptor serving, and no missing lists.`,
 			if err != nil {
 				return err
 			}
-			isCurrent := func() error { return checkCurrent(cmd.Context(), p, authority) }
-			if err := server.RejoinIf(vfs.Default, p, isCurrent); err != nil {
+			ask := func() (protocol.Layout, error) { return currentLayout(cmd.Context(), p, authority) }
+			if err := server.RejoinAfter(vfs.Default, p, ask); err != nil {
 				return err
 			}
 			if asJSON {
@@ -60,31 +62,34 @@ shows every acceptor serving, and no missing lists.`,
 // peersWait allows for a handshake over the longest links.
 const peersWait = 2 * time.Second
 
-// checkCurrent refuses a profile from before a replacement in its group, and saves the revocations that it lacks.
-// An empty disk would take the old machine for a member, and count the true ones as lost.
-func checkCurrent(ctx context.Context, p *config.Profile, authorityPath string) error {
+// currentLayout is the profile's group with its latest machines. It also saves the revocations that the profile lacks.
+// An empty disk that knew only an old profile would take a replaced machine for a member, and count the true ones as lost.
+func currentLayout(ctx context.Context, p *config.Profile, authorityPath string) (layout protocol.Layout, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, peersWait)
 	defer cancel()
 	keyring := config.NewKeyring(p, time.Now)
-	members := config.InGroup(config.Acceptors(nil, admin.AskPeers(ctx, p, keyring)), p.Self().Group())
+	members := config.InGroup(config.Acceptors(nil, admin.AskPeers(ctx, p, keyring)), p.Group())
 	if len(members) == 0 && len(p.Acceptors) > 1 && authorityPath == "" {
-		return errors.New("no other acceptor could say whether this profile is current, so nothing was changed: " +
+		return layout, errors.New("no other acceptor could say whether this profile is current, so nothing was changed: " +
 			"start one of them, or give the cluster's authority.toml with --authority")
 	}
 	if authorityPath != "" {
 		a, err := config.LoadAuthority(authorityPath)
 		if err != nil {
-			return err
+			return layout, err
 		}
 		if a.Cluster != p.Cluster {
-			return fmt.Errorf("%s is the authority of another cluster, so nothing was changed", authorityPath)
+			return layout, fmt.Errorf("%s is the authority of another cluster, so nothing was changed", authorityPath)
 		}
 		keyring.RestoreRevoked(a.Trust().Revoked)
-		members = append(members, config.InGroup(a.Acceptors, p.Self().Group())...)
+		members = append(members, config.InGroup(a.Acceptors, p.Group())...)
 	}
-	if news := p.Unlisted(members); len(news) > 0 {
-		return fmt.Errorf("this profile is from before acceptor %d was replaced by the machine at %s, so nothing was changed. Copy this acceptor's profile from the cluster's folder, "+
-			"or give that entry of this one the new address and `generation = %d`", news[0].ID, news[0].Address, news[0].Generation)
+	layout = p.Layout()
+	hosts := layout.Groups[0].Hosts
+	for _, a := range members {
+		if int(a.Member()) < len(hosts) && a.Generation > hosts[a.Member()].Generation {
+			hosts[a.Member()] = a.Host()
+		}
 	}
-	return keyring.SaveRevoked()
+	return layout, keyring.SaveRevoked()
 }

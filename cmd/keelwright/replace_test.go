@@ -129,8 +129,13 @@ func TestAnEmptyDiskStartsFromTheCurrentMembership(t *testing.T) {
 	if err := os.RemoveAll(filepath.Join(c.dir, "c/acceptor-1/data")); err != nil {
 		t.Fatal(err)
 	}
-	c.fails("rejoin -p c/acceptor-1/old.toml", "from before acceptor 0 was replaced by the machine at "+c.spare[0])
-	c.ok("rejoin -p c/acceptor-1/acceptor.toml")
+	c.ok("rejoin -p c/acceptor-1/old.toml")
+
+	// The profile lists the old machine, and whoever knew better has gone.
+	c.kill(2)
+	c.run(1, "serve -p c/acceptor-1/old.toml")
+	c.eventually(fleetStatus, c.spare[0])
+	c.fails("serve -p c/acceptor-0/acceptor.toml", "another machine has taken this acceptor's place")
 }
 
 func TestALostReplacementIsNotTakenForAnInterruptedOne(t *testing.T) {

@@ -26,7 +26,7 @@ func statusCommand() *cobra.Command {
 		Use:   "status [SERVICE...]",
 		Short: "Show the groups, the acceptors and the services",
 		Long: `Ask every acceptor how it is, and which services it can reach. Say what each group could
-lose now and still decide.
+lose now and still decide, which seats are empty or being filled, and which spares wait.
 
 The counts are of the transactions that each has coordinated since it started. A service
 is "slow" when it is asked before the others, so that they hold no locks while it thinks, and
@@ -68,6 +68,7 @@ type statusReport struct {
 	Groups    admin.Groups                 `json:"groups"`
 	Services  []admin.ServiceSummary       `json:"services"`
 	Slack     []config.Slack               `json:"slack"`
+	Seats     []admin.SeatNote             `json:"seats,omitempty"`
 
 	CannotConnect []admin.Rejected `json:"cannot_connect,omitempty"`
 
@@ -76,7 +77,7 @@ type statusReport struct {
 
 func newStatusReport(answers []admin.Answer[admin.Status], client *admin.Client) statusReport {
 	r := statusReport{Acceptors: answers, Groups: admin.GroupsOf(client.Layout()), Services: admin.SummariseServices(answers), Slack: client.Slack(answers), client: client}
-	r.CannotConnect = admin.CannotConnect(answers)
+	r.CannotConnect, r.Seats = admin.CannotConnect(answers), admin.DescribeSeats(answers)
 	for _, a := range answers {
 		if a.View != nil && a.View.Serving {
 			r.Serving++
@@ -188,6 +189,9 @@ func (r statusReport) print(w io.Writer) {
 	}
 	t.Flush()
 	r.printSlack(w)
+	for _, note := range r.Seats {
+		fmt.Fprintln(w, note.Text)
+	}
 	r.printServices(w)
 	r.printOverTCP(w)
 	for i, x := range r.CannotConnect {

@@ -134,7 +134,7 @@ func (p *Profile) Self() Acceptor {
 // Layout is what an acceptor knows before it has heard from anybody: its own group, which unless
 // it is the first has yet to be let in.
 func (p *Profile) Layout() protocol.Layout {
-	own := protocol.Group{ID: p.Self().Group(), Token: p.Server.GroupToken}
+	own := protocol.Group{ID: p.Group(), Token: p.Server.GroupToken}
 	if own.ID == 0 {
 		own.Stage = protocol.Active
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/pki"
@@ -50,11 +51,26 @@ func (a *Authority) hasIssued(id pki.Identity) bool {
 	return seated || len(ended) > 0 || len(a.keysOf(id.Holder())) > 0
 }
 
+// SparesOf lists the holders that have been issued as a group's spares.
+func (a *Authority) SparesOf(g protocol.GroupID) (holders []string) {
+	for _, issue := range a.Issued {
+		name, isSpare := strings.CutPrefix(issue.Holder, pki.RoleSpare.String()+"/")
+		if isSpare && groupOf(pki.Machine{Name: name}) == g && !slices.Contains(holders, issue.Holder) {
+			holders = append(holders, issue.Holder)
+		}
+	}
+	return holders
+}
+
+func groupOf(m pki.Machine) protocol.GroupID {
+	return protocol.AcceptorID(m.Identity().Acceptor).Group()
+}
+
 // SeatOf finds the seat that a machine's group has given it, as far as the authority has heard.
 func (a *Authority) SeatOf(m pki.Machine) (Acceptor, bool) { return givenTo(a.Acceptors, m) }
 
 func givenTo(acceptors []Acceptor, m pki.Machine) (Acceptor, bool) {
-	for _, a := range InGroup(acceptors, protocol.AcceptorID(m.Identity().Acceptor).Group()) {
+	for _, a := range InGroup(acceptors, groupOf(m)) {
 		if holder, given := a.Host().Holder(); given && holder == HolderOf(m) {
 			return a, true
 		}

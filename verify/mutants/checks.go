@@ -40,6 +40,7 @@ var checks = []check{
 	{"shares", []string{protocol}, false, goTest("internal", "TestAServiceIsBelieved.*|TestAServicesInvented.*|TestTransactionsThatAreStuck.*|TestManyRowsWhoseHolders.*")},
 	{"stories", []string{protocol}, false, goTest(protocol, stories)},
 	{"lost zones", []string{protocol}, false, goTest(protocol, "Test.*(LostZone|OldDisksOfSix|HalfOfSix|ASeatGoes).*")},
+	{"seats", []string{protocol, "internal/config", "internal/pki"}, false, goTest("internal", "TestASeat(Is|Change|Vote|Certificate).*")},
 	{"changes of size", []string{protocol}, false, goTest(protocol, "Test.*OfAnotherSize.*")},
 	{"model of marks", []string{protocol}, false, goTest("verify/model/marks", "TestAStoreAndItsCopy.*|TestAWordCovers.*")},
 	{"simulator with restores", []string{protocol}, false, simulate(restoreSeeds)},

@@ -38,6 +38,7 @@
 //	spill.go                          how an epoch moves to the archive while it cannot be closed
 //	expiry.go, tombstones.go          how a list is dropped, and what is left of it
 //	growth.go, handover.go            many groups, and how one joins or retires
+//	seats.go                          how an even group agrees to give a seat to a spare
 //	relay.go                          calls that a client makes before it submits, and their results
 //	shortcut.go                       what other threads need in order to relay those calls themselves
 //	pause.go                          an operator's pause of some services

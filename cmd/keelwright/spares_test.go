@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/server"
+)
+
+// A fleet's machines from firstSpare on are its spares.
+const firstSpare = 100
+
+func (c *fleet) serveSpare(n int, flags string) {
+	c.run(firstSpare+n, fmt.Sprintf("serve --spare -p c/spare-0-%d/acceptor.toml %s", n, flags))
+}
+
+func (c *fleet) awaitSeat(acceptor int, holder string) {
+	c.Helper()
+	c.eventually(fleetStatus+" --timeout 1s", fmt.Sprintf("The seat of acceptor %d has been given to %s.", acceptor, holder))
+	c.awaitCaughtUp()
+}
+
+func (c *fleet) erase(path string) {
+	if err := os.RemoveAll(filepath.Join(c.dir, path)); err != nil {
+		c.Fatal(err)
+	}
+}
+
+// This follows "Spares" in docs/guides/operating.md. The service, the client and the operator keep their first profiles throughout.
+func TestASpareTakesASeatAndTheMemberThatLostItBecomesOne(t *testing.T) {
+	c := newFleetWith(t, 6, "--spare-after 4s --retention 2h", "east", "west", "north")
+	defer c.participate("yard.toml", nil)()
+	client := c.dial("client.toml")
+	commits := []keelwright.ID{c.commit(client)}
+
+	c.signal(1, syscall.SIGSTOP)
+	c.eventually(fleetStatus+" --timeout 1s", "The seat of acceptor 1 is empty, and no spare waits")
+	c.ok("issue spare "+c.spare[0]+"@east --authority c/authority.toml", "c/spare-0-0/acceptor.toml")
+	c.serveSpare(0, "--metrics "+c.spare[1])
+	c.awaitSeat(1, "spare-0-0")
+	c.ok(fleetStatus, "but not the zone east", c.spare[0]+"@east")
+	if all := c.ok(fleetStatus + " --json"); strings.Count(all, fmt.Sprintf(`"retention_ns": %d`, 2*time.Hour)) != 6 {
+		t.Errorf("the spare has not taken its group's retention:\n%s", all)
+	}
+	commits = append(commits, c.commit(client))
+
+	// The suspicion was false. The old machine waits as a spare, and gets the seat back because east has three.
+	c.signal(1, syscall.SIGCONT)
+	c.awaitSeat(1, "acceptor-1")
+	c.eventually(fleetStatus, "spare-0-0 waits for a seat in group 0, at "+c.spare[0]+"@east")
+	c.ok(fleetStatus, "or any one zone")
+	c.get("http://"+c.spare[1]+"/readyz", http.StatusOK, "ok")
+	c.get("http://"+c.spare[1]+"/metrics", http.StatusOK, `keelwright_standby{group="0",spare="spare-0-0"} 1`)
+
+	// Two machines change seats, and get new keys there.
+	c.kill(0)
+	c.awaitSeat(0, "spare-0-0")
+	c.serve(0, "")
+	c.eventually(fleetStatus, "acceptor-0 waits for a seat")
+	c.kill(3)
+	c.awaitSeat(3, "acceptor-0")
+	c.fails("replace c --acceptor 0 --with "+c.spare[2], "has the seat of acceptor 3 now")
+	c.ok("rotate c/acceptor-0/acceptor.toml c/spare-0-0/acceptor.toml --authority c/authority.toml")
+	c.eventually("revoke --replaced --authority c/authority.toml", "saved by acceptors 0, 1, 2, 3, 4, 5")
+
+	// Each keeps its seat through a restart, and through the loss of its disk. The group then survives two more deaths.
+	c.kill(0)
+	c.serve(0, "")
+	c.awaitCaughtUp()
+	c.kill(firstSpare)
+	c.erase("c/spare-0-0/data")
+	c.serveSpare(0, "")
+	c.awaitSeat(0, "spare-0-0")
+	c.kill(2)
+	c.kill(5)
+	commits = append(commits, c.commit(client))
+	for _, id := range commits {
+		c.mustStillBeCommitted(id)
+	}
+
+	// A profile that lists only a machine that has moved still leads to the group.
+	seeded := must(config.Load(filepath.Join(c.dir, "client.toml")))
+	seeded.Acceptors = seeded.Acceptors[:1]
+	if err := seeded.Save(filepath.Join(c.dir, "seeded.toml")); err != nil {
+		t.Fatal(err)
+	}
+	c.commit(c.dial("seeded.toml"))
+}
+
+// adopt-2. The systemd unit keeps the profile on the data's disk.
+func TestAnAcceptorThatLostItsDiskAndItsProfileReturnsAtItsAddress(t *testing.T) {
+	c := newFleetWith(t, 4, "--spare-after 2s")
+	addresses := must(config.Load(filepath.Join(c.dir, "client.toml"))).Acceptors
+	defer c.participate("yard.toml", nil)()
+	id := c.commit(c.dial("client.toml"))
+
+	c.kill(0)
+	c.erase("c/acceptor-0")
+	c.ok("issue spare " + addresses[0].Address + " --authority c/authority.toml")
+	c.serveSpare(0, "")
+	c.awaitSeat(0, "spare-0-0")
+
+	c.kill(1)
+	c.erase("c/acceptor-1/data")
+	c.run(1, "serve --spare -p c/acceptor-1/acceptor.toml")
+	c.awaitCaughtUp()
+
+	c.kill(2)
+	c.erase("c/acceptor-2")
+	replace := "replace c --acceptor 2 --with " + addresses[2].Address
+	c.interrupt(replace, "starting")
+	c.serve(2, "-replacement-1")
+	c.ok(replace, "has caught up")
+	c.awaitCaughtUp()
+
+	c.kill(3)
+	c.commit(c.dial("client.toml"))
+	c.mustStillBeCommitted(id)
+}
+
+func TestASparesCredentialTakesNoSeatThatWasNotGiven(t *testing.T) {
+	c := newFleet(t, 4)
+	address := must(config.Load(filepath.Join(c.dir, "client.toml"))).Acceptors[3].Address
+	c.kill(3)
+	c.ok("issue spare " + address + " --authority c/authority.toml")
+	spare := must(config.Load(filepath.Join(c.dir, "c/spare-0-0/acceptor.toml")))
+
+	// It runs as if it had been given the seat whose address it has, so it both dials and is dialled.
+	layout := spare.Layout()
+	layout.Groups[0] = layout.Groups[0].With(layout.Groups[0].Give(3, spare.Offer()))
+	seat, _ := config.SeatOf(layout, spare.Identity.Machine())
+	claiming := must(spare.InSeat(layout, seat))
+	claiming.Server = claiming.Server.Or(config.DefaultSettings)
+	ctx, stop := context.WithCancel(c.ctx)
+	ended := make(chan error)
+	go func() { ended <- server.Run(ctx, claiming, server.Options{RejoinIfEmpty: true}) }()
+	c.eventually(fleetStatus, "acceptor-3 cannot connect")
+	c.ok(fleetStatus, "3 of 4 acceptors are serving", config.ErrNoSeat.Error())
+	operator := must(admin.NewClient(must(config.Load(filepath.Join(c.dir, "admin.toml")))))
+	if operator.Status(c.ctx); operator.Layout().Groups[0].Hosts[3] != (protocol.Host{Address: address}) {
+		t.Errorf("the layout is now %+v", operator.Layout())
+	}
+	if stop(); <-ended != nil {
+		t.Error("the spare did not run until it was stopped")
+	}
+	if _, err := keelwright.Dial(c.ctx, spare.Path()); err == nil {
+		t.Error("a spare's profile may be a client's")
+	}
+}
+
+func TestSparesAreRefusedInAnOddGroup(t *testing.T) {
+	s := newShell(t)
+	const why = "only a group of four or six can take spares"
+	s.fails("init c --acceptors a:1,b:1,c:1 --spares d:1", why)
+	s.fails("init c --acceptors a:1,b:1,c:1,d:1 --spares d:1", "two acceptors have the address d:1")
+	s.fails("init c --acceptors a:1,b:1,c:1,d:1 --spare-after 1s", "at least 2s")
+	s.found(3)
+	s.fails("issue spare d:1 --authority c/authority.toml", why)
+	s.fails("serve --spare -p c/acceptor-0/acceptor.toml", why)
+}
