@@ -55,6 +55,30 @@ groups:
           summary: "Acceptor {{ $labels.peer }} is down or cut off from a peer, so its group has one failure less to spare."
           runbook: a-lost-disk
 
+      - alert: KeelwrightSeatEmpty
+        expr: min by (group) (keelwright_empty_seats and keelwright_serving == 1) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A seat of group {{ $labels.group }} is empty, and no spare has taken it. `keelwright status` says why."
+          runbook: a-lost-disk
+
+      - alert: KeelwrightSeatBeingFilled
+        expr: keelwright_filling_seat == 1
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Acceptor {{ $labels.acceptor }} has a new disk, and is copying from its group. Replace no other disk."
+          runbook: a-lost-disk
+
+      - alert: KeelwrightNoSpareLeft
+        expr: max by (group) (keelwright_spares) == 0 and max by (group) (max_over_time(keelwright_spares[1d])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Group {{ $labels.group }} had a spare, and now has none that it can use. Bring back the machine that has gone, or add one."
+          runbook: a-lost-disk
+
       - alert: KeelwrightCatchingUp
         expr: keelwright_missing_lists > 0
         for: 10m

@@ -20,6 +20,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelwrightNoMajority", group="0"}', value: 1}
 
+  - name: an empty seat, one that is being filled and the last spare are each a ticket
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelwright", instance="a"}', values: 1x20}
+      - {series: 'keelwright_serving{acceptor="0", group="0"}', values: 1x20}
+      - {series: 'keelwright_empty_seats{acceptor="0", group="0"}', values: 0 1 1 1 0x16}
+      - {series: 'keelwright_spares{acceptor="0", group="0"}', values: 0 0 0 1 0x16}
+      - {series: 'keelwright_filling_seat{acceptor="1", group="0"}', values: 0 0 0 0 1 1 0x14}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 3m, exp_samples: [{labels: '{alertname="KeelwrightSeatEmpty"}', value: 1}]}
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{labels: '{alertname="KeelwrightSeatBeingFilled"}', value: 1}]}
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 16m, exp_samples: [{labels: '{alertname="KeelwrightNoSpareLeft"}', value: 1}]}
+
   - name: a whole group that is down is a page, unless it is joining or has retired
     interval: 1m
     input_series:

@@ -62,6 +62,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [a-replaced-machine-is-a-bad-disk](a-replaced-machine-is-a-bad-disk.md): Why an odd group can do no better.
 - [a-held-part-is-a-vote](a-held-part-is-a-vote.md): Why a part that is held may commit although `Prepare` returned an error.
 - [even-groups](even-groups.md): A majority of an even group decides without any service.
+- [spares](spares.md): The members agree on one change of seat at a time, and a spare needs no CA to take it.
 - [durable-events](durable-events.md): The outbox publishes only where an acknowledgement is durable.
 - [upgrades](upgrades.md): A running cluster and older stores are upgraded with nothing lost.
 - [operator-defaults](operator-defaults.md): Which unsafe defaults became refusals, and why some stay.

@@ -137,4 +137,4 @@ So that row cannot show whether the zone's return fails any. With escrow and a d
    No answer was wrong, but a transaction there would have needed an operator. The opener now counts disks, which it tells apart by how close their incarnations are, and a tie no longer goes to itself.
    That seed, 10000900500 and 10000900539 pass with that change alone. It can still happen if most of those in reach have not heard of the new disk.
 5. A retirement takes every member of both groups, even where a majority is wide.
-6. Participants still keep registers and vetoes, which an even group hardly uses. A spare does not take a seat by itself.
+6. Participants still keep registers and vetoes, which an even group hardly uses.

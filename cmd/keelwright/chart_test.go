@@ -37,6 +37,7 @@ func TestChartLintsAndRefusesMistakes(t *testing.T) {
 		leastValues + "--set groupSizes.0=8":                     "groupSizes",
 		leastValues + "--set groupSize=4,zones={a,b,c}":          "2 of group 0's 4 acceptors",
 		leastValues + "--set groupSize=3,zones={a,b}":            "2 of group 0's 3 acceptors",
+		leastValues + "--set groupSize=3,spares=1":               "four or six can take spares",
 		leastValues + "--set replicas=5":                         "replicas",
 		leastValues + "--set zones={east,west}":                  "3 of group 0's 6 acceptors",
 		leastValues + "--set certManager.enabled=true":           "needs issuerRef.name",
@@ -64,6 +65,8 @@ func TestUpgradingTheChartResizesNoGroup(t *testing.T) {
 			io.WriteString(w, `{"groupVersion": "policy/v1", "resources": [{"name": "poddisruptionbudgets", "namespaced": true, "kind": "PodDisruptionBudget"}]}`)
 		case strings.HasSuffix(r.URL.Path, "/poddisruptionbudgets/kw-group-0"):
 			io.WriteString(w, `{"apiVersion": "policy/v1", "kind": "PodDisruptionBudget", "spec": {"minAvailable": 2}}`)
+		case strings.HasSuffix(r.URL.Path, "/poddisruptionbudgets/kw-group-2"):
+			io.WriteString(w, `{"apiVersion": "policy/v1", "kind": "PodDisruptionBudget", "metadata": {"annotations": {"keelwright-spares": "1"}}, "spec": {"minAvailable": 6}}`)
 		default:
 			http.NotFound(w, r)
 		}
@@ -74,6 +77,12 @@ func TestUpgradingTheChartResizesNoGroup(t *testing.T) {
 		manifests, err := helm("template kw", upgrade+flags)
 		if got := strings.Count(string(manifests), "serviceName: kw-acceptor-"); got != want {
 			t.Errorf("an upgrade with %q has %d acceptors, want %d: %v", flags, got, want, err)
+		}
+	}
+	for flags, want := range map[string]int{"": 1, ",spares=0": 0, ",spares=2": 2} {
+		manifests, err := helm("template kw", upgrade+" --set groups={2},groupSize=6"+flags)
+		if got := strings.Count(string(manifests), "serviceName: kw-spare-2-"); got != want || !strings.Contains(string(manifests), fmt.Sprint("minAvailable: ", 5+want)) {
+			t.Errorf("an upgrade with %q of a group with one spare has %d, want %d and a budget that counts them: %v", flags, got, want, err)
 		}
 	}
 	if _, err := helm("template kw", upgrade+" --set groupSize=6"); err == nil || !strings.Contains(err.Error(), "cannot be resized to 6") {
@@ -216,4 +225,34 @@ func TestChartsPodsCommitGrowAndLoseAVolume(t *testing.T) {
 		t.Fatalf("adding a group: %v\n%s", err, adding.Stderr)
 	}
 	k.exec("status --json", `"serving": 9`)
+}
+
+// This follows "Install" in docs/guides/kubernetes.md.
+func TestChartsSpareTakesASeat(t *testing.T) {
+	k := newKubelet(t, render(t, leastValues+"--set spares=1,zones={east,west,north}"))
+	k.ok("init c --spare-after 3s --acceptors " + k.group(0, 6) + " --spares " + k.address("kw-spare-0-0:7400"))
+	machines, pods := []string{"acceptor-0", "acceptor-1", "acceptor-2", "acceptor-3", "acceptor-4", "acceptor-5", "spare-0-0"}, map[string]*exec.Cmd{}
+	for _, name := range machines[:6] {
+		k.storeFile("kw-"+name, "profile.toml", "c/"+name+"/acceptor.toml")
+		pods[name] = k.run("kw-"+name, "acceptor")
+	}
+	for _, name := range machines[:6] {
+		k.awaitReady("kw-" + name)
+	}
+	k.storeFile("kw-spare-0-0", "profile.toml", "c/spare-0-0/acceptor.toml")
+	k.run("kw-spare-0-0", "acceptor")
+	k.awaitReady("kw-spare-0-0")
+	k.storeFile("kw-admin", "profile.toml", "c/admin.toml")
+	k.run("kw-admin", "admin")
+
+	k.terminate(pods["acceptor-3"])
+	k.exec("status", "The seat of acceptor 3 has been given to spare-0-0.")
+	if err := os.RemoveAll(k.folder("kw-acceptor-3", "data")); err != nil {
+		t.Fatal(err)
+	}
+	k.run("kw-acceptor-3", "acceptor")
+	k.exec("status", "acceptor-3 waits for a seat")
+	for _, name := range machines {
+		k.awaitReady("kw-" + name)
+	}
 }

@@ -19,6 +19,7 @@ import (
 const referenceIntroduction = "# Metrics\n\n" +
 	"An acceptor that is started with `--metrics` serves these at `/metrics`, with the usual `go_` and `process_` metrics.\n" +
 	"Each has the labels `acceptor` and `group`, and \"it\" is that acceptor. Counters begin again when it restarts.\n" +
+	"A spare has only `keelwright_standby`, which is 1 while a member of its group answers it.\n" +
 	"[Monitoring](../guides/operating.md#monitoring) says which to watch.\n\n"
 
 func TestReferenceOfMetrics(t *testing.T) {

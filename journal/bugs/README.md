@@ -950,3 +950,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [mix-2](mix-2-keys-failed-serializable-work.md) | SERIALIZABLE work with unrelated keys failed through the table of claims | fixed |
 | [mix-3](mix-3-a-repeated-deletion-stopped-a-move.md) | In MariaDB, a move stopped and blamed the function that deletes | fixed |
 | [mix-4](mix-4-the-look-for-guards-has-a-price.md) | A shard's look for guards slows ordinary statements, and fails some | partly open |
+| [adopt-2](adopt-2-a-lost-disk-could-not-return-at-its-address.md) | An acceptor that lost its profile with its disk could not return at its address | fixed |

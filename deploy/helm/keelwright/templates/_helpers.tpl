@@ -11,15 +11,17 @@ app.kubernetes.io/managed-by: {{ .Release.Service }}
 helm.sh/chart: {{ .Chart.Name }}-{{ .Chart.Version }}
 {{- end }}
 
-{{/* Every acceptor, as YAML under the key "all". */}}
+{{/* Every acceptor and spare, as YAML under the key "all". */}}
 {{- define "keelwright.acceptors" -}}
 all:
 {{- range $group := .Values.groups }}
 {{- $size := int (include "keelwright.size" (list $ $group)) }}
-{{- range $member := until $size }}
-{{- $id := add (mul 16 $group) $member }}
+{{- range $member := until (int (add $size (include "keelwright.spares" (list $ $group)))) }}
+{{- $role := lt $member $size | ternary "acceptor" "spare" }}
+{{- $id := lt $member $size | ternary (toString (add (mul 16 $group) $member)) (printf "%d-%d" (int $group) (sub $member $size)) }}
   - id: "{{ $id }}"
-    name: {{ $.Release.Name }}-acceptor-{{ $id }}
+    role: {{ $role }}
+    name: {{ $.Release.Name }}-{{ $role }}-{{ $id }}
     group: "{{ int $group }}"
     size: {{ $size }}
     {{- with $.Values.zones }}
@@ -67,6 +69,14 @@ env:
 {{- fail "set groupSize to the number of acceptors that `keelwright init` was given: 6 for production, or 3 for a release that was installed without it" }}
 {{- end }}
 {{- int ($size | default 3) }}
+{{- end }}
+
+{{/* How many spares it has, from the same list. */}}
+{{- define "keelwright.spares" -}}
+{{- $chart := first . }}
+{{- $budget := lookup "policy/v1" "PodDisruptionBudget" $chart.Release.Namespace (printf "%s-group-%d" $chart.Release.Name (int (last .))) }}
+{{- $spares := kindIs "invalid" $chart.Values.spares | ternary (dig "metadata" "annotations" "keelwright-spares" 0 $budget) $chart.Values.spares }}
+{{- eq (mod (include "keelwright.size" .) 2) 0 | ternary (int $spares) 0 }}
 {{- end }}
 
 {{/* These take a list of the chart's context and a pod's name. */}}

@@ -14,10 +14,15 @@
 {{- end }}
 {{- end }}
 {{- with lookup "policy/v1" "PodDisruptionBudget" $.Release.Namespace (printf "%s-group-%d" $.Release.Name (int $group)) }}
-{{- if ne (add1 .spec.minAvailable) $size }}
-{{- fail (printf "by its disruption budget group %d has %d acceptors, and a group cannot be resized to %d: set groupSize or groupSizes to what it has, and to change size add a group and retire this one" (int $group) (add1 .spec.minAvailable) $size) }}
+{{- $was := sub (add1 .spec.minAvailable) (dig "metadata" "annotations" "keelwright-spares" 0 .) }}
+{{- if ne (int $was) $size }}
+{{- fail (printf "by its disruption budget group %d has %d acceptors, and a group cannot be resized to %d: set groupSize or groupSizes to what it has, and to change size add a group and retire this one" (int $group) $was $size) }}
 {{- end }}
 {{- end }}
+{{- end }}
+
+{{- if and .Values.spares (not (contains "role: spare" (include "keelwright.acceptors" .))) }}
+{{- fail "only a group of four or six can take spares: set spares to 0, or add a group of six" }}
 {{- end }}
 
 {{- with .Values.certManager }}
