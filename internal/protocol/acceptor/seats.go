@@ -154,8 +154,11 @@ func (st *seater) onSeatVote(from protocol.Member, v protocol.SeatVote) {
 		return
 	}
 	if at.Accept {
-		st.attempt = nil
-		st.groups.onLayout(protocol.Layout{Groups: []protocol.Group{st.group().With(at.Change)}})
+		// The spare and the services act on the news, so a power cut must not leave them the only ones to have it.
+		chosen := protocol.Layout{Groups: []protocol.Group{st.group().With(at.Change)}}
+		st.giveWay(at.Ballot)
+		st.log.append(chosen)
+		st.log.onceSynced(func() { st.groups.onLayout(chosen) })
 		return
 	}
 	proposal := at.SeatBallot
