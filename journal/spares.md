@@ -47,7 +47,10 @@ A waiting spare has no session. It posts an offer to each member twice a second,
 
 `spare-takes-a-seat` has six acceptors, two spares and 5% loss. One member dies and one is cut off, then two more die, and one comes back on an old disk. Each row is one run, on three cores of a busy machine. `healed_ms` runs from when the spare was due, and includes up to 0.2 s of the lab's polling.
 
-FIGURES
+| build | bookings a second | cores busy | first seat healed, s | second, s | failed | frozen locks |
+| --- | --: | --: | --: | --: | --: | --: |
+| a new series at each change of the layout | 3,000 | 2.85 | 4.5 | 5.5 | 0 | 0 |
+| the same, for the first 48 s | 1,000 | 2.26 | 2.8 | 3.5 | 0 | 0 |
 
 The seat was given within 0.3 s of when it was due. The rest is the spare's next offer, a second for the transactions under way, and the closing of the earlier series.
 Without an offer, the ordinary booking runs no new code. Each round of maintenance looks at six seats.
@@ -55,8 +58,6 @@ Without an offer, the ordinary booking runs no new code. Each round of maintenan
 ## What the simulator found
 
 Its seeds from 40,000,000,000 wait only 0.2 to 2 s, so most long faults cost a seat, and nearly every suspicion is false.
-
-SEEDS
 
 - **A leader told of a change before it had saved it** (seed 40000001271). A power cut then left only the spare knowing, and with two more members down nobody could finish the change. It now saves it first. If the leader and another member stay down in that state, the old machine still serves.
 - **A late prepare can need an operator,** in about one seed of 400. Three of the first four had given no seat at all. A link was cut for longer than the retention, which is at most 4 s there, and the prepare came after the list of an epoch from before a majority's restart had been dropped. The runbook has that case. These seeds have longer faults than the others.
