@@ -18,6 +18,7 @@ import (
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/server"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
@@ -145,6 +146,7 @@ type booker struct {
 	services     []string
 	left, window int
 	began        map[protocol.ID]protocol.Time
+	sweepAt      protocol.Time
 	waits        []time.Duration // of the commits
 	failed       int
 	done         *sync.WaitGroup
@@ -152,6 +154,14 @@ type booker struct {
 }
 
 func (bk *booker) Tick(now protocol.Time) protocol.Time {
+	if now >= bk.sweepAt { // it never asks again, so it would wait for ever for an outcome that a session took with it
+		for id, began := range bk.began {
+			if now-began > flow.LockTime {
+				bk.end(now, id, false)
+			}
+		}
+		bk.sweepAt = now + time.Second
+	}
 	var ops [8]protocol.Op
 	for ; bk.left > 0 && len(bk.began) < bk.window; bk.left-- {
 		m, first, stride := protocol.Submit{Ops: ops[:2+rand.IntN(7)]}, rand.IntN(rateServices), 1+rand.IntN(rateServices/len(ops))
@@ -164,7 +174,7 @@ func (bk *booker) Tick(now protocol.Time) protocol.Time {
 		bk.began[m.ID] = now
 		bk.net.Send(bk.acceptors[at], m)
 	}
-	return protocol.Never
+	return bk.sweepAt
 }
 
 func (bk *booker) Receive(now protocol.Time, from protocol.Peer, message protocol.Message) {
