@@ -88,7 +88,9 @@ func (a *Acceptor) fetchContents(f *foresight) {
 		case *Hashed:
 			if s := a.peers.sessions[in.from]; s != nil {
 				spare.FetchAll(m.Ops)
-				a.foresee(&m.ID)
+				if a.foresee(&m.ID).in != nil {
+					spare.Fetch(a.ledger.epoch(m.ID.Epoch).Place(m.ID.Digest))
+				}
 				f.submits = append(f.submits, foreseenSubmit{m.Ops, s.account})
 			}
 		case protocol.Run:
@@ -175,6 +177,7 @@ func (a *Acceptor) fetchParts(f *foresight) {
 			spare.FetchBefore(c, &c.fewParts)
 			spare.FetchAll(c.Services())
 			spare.FetchAll(c.parts)
+			spare.Fetch(c.epoch.Place(c.id.Digest))
 			for _, acct := range c.exposes {
 				spare.Fetch(&acct.exposed)
 			}

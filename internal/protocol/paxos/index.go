@@ -38,6 +38,11 @@ func (x index) seek(entries []entry, d protocol.Digest) (slot *uint32, tag uint3
 
 func (x index) position(slot uint32) int { return int(slot)&(len(x)-1) - 1 }
 
+// Place returns where the search for a transaction begins, for an owner that fetches its memory ahead of time.
+func (in *Instances) Place(d protocol.Digest) *uint32 {
+	return &in.index[uint32(maphash.Bytes(indexSeed, d[:]))&uint32(len(in.index)-1)]
+}
+
 func (in *Instances) find(d protocol.Digest) entry {
 	if slot, _ := in.index.seek(in.entries, d); *slot != 0 {
 		return in.entries[in.index.position(*slot)]
