@@ -93,14 +93,14 @@ To list its parts too would close open-13 for it. **It stays off,** since the ma
 Acceptors cost more for each booking at this size than at the peak, so the share matters more than the figure: about a third more.
 On slow disks and long links the service shows the part itself, so the misses of P4 that [the first attempts](bugs/open-13-a-lost-part-that-one-acceptor-knows.md) met would be back too.
 
-One lead is untried. In a group of three, the coordinator and any one member are a majority. So it could save a listing by itself, propose, and accept only after another has. That adds a sync and no round trip.
+One lead is untried. In a group of three, the coordinator and any one member are a majority. So it could save a listing by itself, propose, and accept only after another has. That adds a sync and no round trip. [A model](runs.md#an-acceptance-cannot-stand-in-for-a-listing) has since shown that it is safe for three or four, and no more.
 
 ## Runs were not built
 
 One accept and one log record for many transactions would share the framing and the answers, and nothing else. In a profile of `BenchmarkTopRate` on four cores, all appends to the log were 2.7% of the CPU, and the answers 2% apart from telling the outcome.
 What is dear is done for each service of each transaction, which a run would keep: reading its name (6%, in all messages) and adding to its list (4.5%). That last is over a third of an acceptance, and partly the benchmark's own: its services keep no marks, so their lists only grow.
 A sketch with runs raised the top rate by about 15%, and did nothing for `harborline`'s p99.
-It remains the next step for one group's top rate, where the state machine is the limit.
+[They were built later](runs.md).
 
 ## The checks
 

@@ -68,6 +68,7 @@
 //	floor         the epoch below which a participant holds nothing, and prepares nothing
 //	settled       said of a service in the epochs below its floor, whose lists it no longer needs
 //	successor     the group that answers for one that has retired
+//	run           the commits that a coordinator proposes in one turn, which share their phase 2
 //	turn          one batch of a machine's messages and timers, after which it sends what it has to say
 //
 // Package quorum defines the two kinds of quorum: wide and bare.

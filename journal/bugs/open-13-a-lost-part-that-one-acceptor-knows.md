@@ -39,6 +39,8 @@ A newcomer that waits for every acceptor would cost commits nothing, but no serv
 
 A third came once [the coordinator listed parts](../the-coordinator-lists.md#the-embedded-store). That spares the services' packets. But it cost the main job's acceptors about a third more CPU, and raised its p99 from about 10 ms to 18. To list at admission was little cheaper.
 
+A fourth was to let the acceptance of a commit be its listing. [A model](../runs.md#an-acceptance-cannot-stand-in-for-a-listing) shows that it leaves the bug in groups of five and six, and on the direct path.
+
 The stops are [part-1103](part-1103-an-untold-abort-holds-up-new-work.md): a store of an application's own keeps no note of its aborts, so each recent one looks like a lost part. The first attempt also does nothing for a failover under a running process, which only the count can show.
 
 An embedded store cannot tell a restore from a crash by its files, since its backup is a snapshot of the volume.
