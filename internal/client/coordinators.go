@@ -38,6 +38,11 @@ func (c *Conn) publish(n *node.Node, open []protocol.Epoch) {
 	close(c.coordinators.Swap(&coordinators{candidates, time.Now(), make(chan struct{})}).replaced)
 }
 
+// Confine is [machine.Client.Confine], for the lab.
+func (c *Conn) Confine(groups []protocol.GroupID) {
+	c.runner.Do(func(time.Duration) { c.machine.Confine(groups) })
+}
+
 // frozenAfter is far longer than a running client goes without a turn, and than a session lasts in silence.
 const frozenAfter = 10 * time.Second
 

@@ -2,6 +2,7 @@ package baselines
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"net/netip"
@@ -19,7 +20,7 @@ func OverUDP(ctx context.Context, p *config.Profile, r role) (_ loop, err error)
 	u.endpoint = transport.NewEndpoint(transport.Config{TLS: p.TLS(), Listen: p.Server != nil}, u)
 	var listen string
 	if p.Server != nil {
-		listen = p.Acceptors[p.Identity.Acceptor].Address
+		listen = cmp.Or(p.Server.Listen, p.Acceptors[p.Identity.Acceptor].Address)
 	} else {
 		for _, a := range p.Acceptors {
 			to, err := netip.ParseAddrPort(a.Address)

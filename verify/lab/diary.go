@@ -3,10 +3,13 @@ package lab
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/keelwright/keelwright/verify/lab/child"
 	"github.com/keelwright/keelwright/verify/lab/history"
@@ -31,10 +34,13 @@ type diary struct {
 
 	Began, Alive history.Time // when it started its processes, if it did, and last saw them run
 
-	Counters history.Counters
-	Samples  []history.Sample
-	Machine  history.Machine
+	Counters    history.Counters
+	Samples     []history.Sample
+	Machine     history.Machine
+	AcceptorCPU map[string]time.Duration
+	Load        history.MachineLoad
 
+	coresBefore procfs.CPUStat // when the second that Load is to have next began
 	syncsBefore struct{ acceptors, services uint64 }
 }
 
@@ -58,13 +64,14 @@ func (h *host) keepDiary(ctx context.Context, until time.Duration) error {
 func (h *host) writeDiary() error {
 	d, now, end := &h.diary, h.now(), h.scenario.Duration.Duration
 	h.countSyncs()
+	d.noteLoad(min(now, end))
 	d.Alive, d.Machine.Cores = h.at(now), runtime.NumCPU()
 
 	var total, acceptors child.Cost
 	for _, p := range h.processes {
 		cost := p.status().Cost
 		if total = total.Plus(cost); p.Kind == scenario.Acceptor {
-			acceptors = acceptors.Plus(cost)
+			acceptors, d.AcceptorCPU[p.Name] = acceptors.Plus(cost), cost.CPU
 		}
 	}
 	c := &d.Counters
@@ -83,6 +90,25 @@ func (h *host) writeDiary() error {
 	}
 	return d.save(h.Out)
 }
+
+// noteLoad adds the seconds that have ended. Those that a stall has run together all get their mean.
+func (d *diary) noteLoad(now time.Duration) {
+	l, ended := &d.Load, int(max(now, 0)/time.Second)
+	first := d.coresBefore == procfs.CPUStat{}
+	if now >= 0 && !first && ended <= len(l.Busy) {
+		return
+	}
+	cores := coreTimes()
+	var busy, stolen float64
+	if use := shares(d.coresBefore, cores); !first {
+		busy, stolen = 1-use.Idle-use.OnDisk-use.Stolen, use.Stolen
+	}
+	for d.coresBefore = cores; len(l.Busy) < ended; {
+		l.Busy, l.Stolen = append(l.Busy, thousandths(busy)), append(l.Stolen, thousandths(stolen))
+	}
+}
+
+func thousandths(share float64) float64 { return math.Round(max(share, 0)*1000) / 1000 }
 
 // countSyncs brings the count of the window's syncs up to date, if the window was open at the last entry.
 func (h *host) countSyncs() {

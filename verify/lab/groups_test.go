@@ -36,6 +36,22 @@ func TestBookingsGoOnWhenAGroupLosesItsMajority(t *testing.T) {
 	}
 }
 
+func TestTheLoadKeepsToItsGroups(t *testing.T) {
+	t.Parallel()
+	s := small(t, "2s", `{at = "1s", do = "load", groups = [0]}`)
+	s.Cluster.Groups, s.Load.Groups, s.Events[0].Groups = 3, []int{2}, &[]int{1}
+	r, _ := mustHold(t, s)
+	var byGroup [3]int
+	for i, a := range r.ByAcceptor {
+		if byGroup[i/s.Cluster.Acceptors] += a.Committed; a.Cores <= 0 {
+			t.Errorf("%s used no CPU", a.Name)
+		}
+	}
+	if byGroup[0] > 0 || byGroup[1] == 0 || byGroup[2] == 0 {
+		t.Errorf("the groups committed %v; want none in the first, and some in the others", byGroup)
+	}
+}
+
 // stuck is a system whose groups never retire.
 type stuck struct {
 	system.System

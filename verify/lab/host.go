@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -89,6 +90,7 @@ func Host(ctx context.Context, dir string, opts HostOptions) (result string, err
 	defer lock.Close()
 	r.origin.Store(int64(history.Now().Add(time.Until(opts.Start.Round(0)))))
 	h.diary = diary{Spread: spread.ID, Start: opts.Start.Unix(), Share: name, Shift: commonOrigin.Sub(r.at(0))}
+	h.diary.AcceptorCPU, h.diary.Load = map[string]time.Duration{}, history.MachineLoad{Machine: opts.Machine, Cores: runtime.NumCPU()}
 	if err := h.carryOn(ctx); err != nil {
 		return "", err
 	}
@@ -151,7 +153,7 @@ func (h *host) install(context.Context) (err error) {
 		}
 		_, err = os.Stat(node.Dir)
 		empty, begun := errors.Is(err, os.ErrNotExist), h.now() >= -scenario.WarmUp
-		if empty && !begun && node.Kind == scenario.Acceptor {
+		if empty && !begun && node.Kind == scenario.Acceptor && h.scenario.Cluster.System == "keelwright" {
 			if err := server.Format(vfs.Default, profile); err != nil {
 				return err
 			}

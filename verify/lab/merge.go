@@ -239,7 +239,12 @@ func (m *merger) recordOutageOnce(outage history.Fault) {
 // addUp counts the cores of all hosts, and takes the slowest round trip and syncs.
 func (m *merger) addUp() {
 	c, machine, cores := &m.record.Counters, &m.record.Machine, map[string]int{}
+	m.record.AcceptorCPU = map[string]time.Duration{}
 	for _, d := range m.diaries {
+		m.addLoad(d.Load)
+		for name, cpu := range d.AcceptorCPU {
+			m.record.AcceptorCPU[name] += cpu
+		}
 		c.Packets += d.Counters.Packets
 		c.InnerPackets += d.Counters.InnerPackets
 		c.Bytes += d.Counters.Bytes
@@ -257,5 +262,19 @@ func (m *merger) addUp() {
 	}
 	for _, n := range cores {
 		machine.Cores += n
+	}
+}
+
+// addLoad joins what the hosts of one machine have seen of it, in all their lives.
+func (m *merger) addLoad(l history.MachineLoad) {
+	all := &m.record.Machines
+	i, found := slices.BinarySearchFunc(*all, l.Machine, func(l history.MachineLoad, n int) int { return cmp.Compare(l.Machine, n) })
+	if !found {
+		seconds := m.scenario.Duration.Duration / time.Second
+		*all = slices.Insert(*all, i, history.MachineLoad{Machine: l.Machine, Cores: l.Cores, Busy: make([]float64, seconds), Stolen: make([]float64, seconds)})
+	}
+	joined := (*all)[i]
+	for n := range min(len(l.Busy), len(joined.Busy)) {
+		joined.Busy[n], joined.Stolen[n] = max(joined.Busy[n], l.Busy[n]), max(joined.Stolen[n], l.Stolen[n])
 	}
 }

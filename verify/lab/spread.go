@@ -106,8 +106,8 @@ func checkSpreadable(s *scenario.Scenario) error {
 	if s.Cluster.Spares > 0 {
 		return errors.New("spares cannot be run on separate machines, since the lab must watch the seats")
 	}
-	if c := s.Cluster; c.System != "keelwright" || c.Store != "embedded" {
-		return errors.New("only Keelwright itself, on the embedded store, runs on separate machines")
+	if c := s.Cluster; c.System == "2pc-etcd" || c.Store != "embedded" {
+		return errors.New("only Keelwright and 2pc, on the embedded store, run on separate machines")
 	}
 	if s.Cluster.Modelled() {
 		return errors.New("on separate machines, the disks are the machines' own: set cluster.disk=shared")

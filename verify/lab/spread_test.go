@@ -93,6 +93,14 @@ func TestSeparateMachines(t *testing.T) {
 		r.PerBooking.ServiceSyncs == 0 || r.PerBooking.ContextSwitches == 0 || r.Machine.DiskStall == 0 || r.AcceptorRSS == 0 {
 		t.Error(r.Summary())
 	}
+	for i, m := range r.Machines {
+		if m.Machine != i || len(m.Busy) != len(r.Seconds) || slices.Max(m.Busy) == 0 {
+			t.Errorf("machine %d has the load %+v", i, m)
+		}
+	}
+	if len(r.Machines) != len(results) || len(r.ByAcceptor) != 3 || r.ByAcceptor[1].Cores == 0 {
+		t.Errorf("the report has %d machines, and the acceptors %+v", len(r.Machines), r.ByAcceptor)
+	}
 	run, err := history.LoadRun(opts.Out)
 	if err != nil {
 		t.Fatal(err)

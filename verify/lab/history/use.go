@@ -18,3 +18,12 @@ type MachineUse struct {
 	OnDisk float64 `json:"on_disk"` // idle, while a thread waited for a real disk
 	Stolen float64 `json:"stolen"`  // by the host of a virtual machine
 }
+
+// A MachineLoad is how one of a run's separate machines spent each measured second, as shares of all its cores.
+// A second in which its host was down has zeros.
+type MachineLoad struct {
+	Machine int       `json:"machine"`
+	Cores   int       `json:"cores"`
+	Busy    []float64 `json:"busy"`
+	Stolen  []float64 `json:"stolen"`
+}

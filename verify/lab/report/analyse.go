@@ -103,7 +103,7 @@ func (a *analysis) measurements() {
 		TotalCPU:        ratio(float64(c.TotalCPU.Microseconds()), r.Offered),
 	}
 	r.Machine.Cores, r.Machine.RoundTrip, r.Machine.Sync = run.Machine.Cores, millis(run.Machine.RoundTrip), millis(run.Machine.Sync)
-	r.Machine.Procs = run.Machine.Procs
+	r.Machine.Procs, r.Machine.Stolen, r.Machines = run.Machine.Procs, stolen(run), run.Machines
 	if r.Disk = RealDisk; run.Machine.ModelledSync > 0 {
 		r.Disk, r.Machine.ModelledSync = ModelledDisk, millis(run.Machine.ModelledSync)
 	}

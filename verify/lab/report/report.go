@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/verify/lab/check"
+	"github.com/keelwright/keelwright/verify/lab/history"
 )
 
 // The kinds of disk that a report's figures can come from.
@@ -52,6 +53,9 @@ type Report struct {
 	AcceptorRSS    float64     `json:"acceptor_rss_mb"`  // the most that any acceptor used, in millions of bytes
 	AcceptorDisk   float64     `json:"acceptor_disk_mb"` // likewise
 	Machine        Machine     `json:"machine"`
+
+	ByAcceptor []Acceptor            `json:"by_acceptor"`
+	Machines   []history.MachineLoad `json:"machines,omitempty"` // if there were several
 
 	Faults   []Fault  `json:"faults"`
 	Seconds  []Second `json:"seconds"`
@@ -104,6 +108,7 @@ type PerBooking struct {
 type Machine struct {
 	Cores         int         `json:"cores"`
 	Procs         int         `json:"procs,omitempty"` // the GOMAXPROCS of services and clients, if the scenario set it
+	Stolen        float64     `json:"stolen"`          // the share of the cores' time that the hosts of virtual machines took
 	RoundTrip     Millis      `json:"round_trip_ms"`
 	Sync          Millis      `json:"sync_ms"` // of the real disk
 	ModelledSync  Millis      `json:"modelled_sync_ms,omitempty"`
@@ -187,7 +192,7 @@ func (r *Report) rows() []row {
 		{"per booking", fmt.Sprintf("%.1f packets, %.0f bytes, %.3f acceptor syncs, %.3f service syncs, %.1f context switches, %.0f µs of acceptor CPU, %.0f µs in all",
 			cost.Packets, cost.Bytes, cost.AcceptorSyncs, cost.ServiceSyncs, cost.ContextSwitches, cost.AcceptorCPU, cost.TotalCPU)},
 		{"acceptor", fmt.Sprintf("at most %.0f MB of memory and %.0f MB of disk", r.AcceptorRSS, r.AcceptorDisk)},
-		{"machine", fmt.Sprintf("%d cores, round trip %v ms; load late by %v", m.Cores, m.RoundTrip, m.GeneratorLate)},
+		{"machine", fmt.Sprintf("%d cores, %.1f%% stolen, round trip %v ms; load late by %v", m.Cores, 100*m.Stolen, m.RoundTrip, m.GeneratorLate)},
 		{"real disk", fmt.Sprintf("sync %v ms before the run, and at worst %v ms during it", m.Sync, m.DiskStall)},
 	}
 }

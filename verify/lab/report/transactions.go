@@ -25,6 +25,7 @@ type transactionTally struct {
 	ballots                                Ballots
 	frozen                                 int
 	ballotsTotal                           int
+	begun                                  begunAt
 	doubts                                 [][]edge // by second
 	spans                                  []check.Span
 }
@@ -43,13 +44,14 @@ func (a *analysis) transactions(h *history.History) error {
 	r := a.report
 	tallies := make([]*transactionTally, runtime.GOMAXPROCS(0))
 	for w := range tallies {
-		tallies[w] = &transactionTally{checker: check.New(a.conditions), lock: newDistribution(), doubts: make([][]edge, len(r.Seconds))}
+		tallies[w] = &transactionTally{checker: check.New(a.conditions), lock: newDistribution(), begun: begunAt{}, doubts: make([][]edge, len(r.Seconds))}
 	}
 	err := h.Transactions(len(tallies), func(w int, events []history.Event) {
 		t := tallies[w]
 		verdict := t.checker.Transaction(events)
 		t.addVerdict(verdict, events)
 		t.addBallots(events)
+		a.tallyBeginning(t.begun, events)
 		a.tallyHolds(t, verdict.Holds)
 	})
 	if err != nil {
@@ -78,6 +80,7 @@ func (a *analysis) transactions(h *history.History) error {
 		r.Violations = append(r.Violations, v.Violation)
 	}
 	a.sweepDoubts(tallies)
+	a.listAcceptors(tallies)
 	return nil
 }
 

@@ -98,6 +98,7 @@ type LoadChange struct {
 	PayloadBytes *int      `toml:"payload_bytes,omitempty" json:"payload_bytes,omitempty"`
 	VoteNo       *float64  `toml:"vote_no,omitempty" json:"vote_no,omitempty"`
 	Work         *Duration `toml:"work,omitempty" json:"work,omitempty"`
+	Groups       *[]int    `toml:"groups,omitempty" json:"groups,omitempty"`
 }
 
 // With returns l after the change.
@@ -112,6 +113,7 @@ func (l Load) With(c LoadChange) Load {
 	assign(&l.PayloadBytes, c.PayloadBytes)
 	assign(&l.VoteNo, c.VoteNo)
 	assign(&l.Work, c.Work)
+	assign(&l.Groups, c.Groups)
 	return l
 }
 

@@ -85,6 +85,8 @@ type Load struct {
 	PayloadBytes int      `toml:"payload_bytes" json:"payload_bytes"`
 	VoteNo       float64  `toml:"vote_no" json:"vote_no"`
 	Work         Duration `toml:"work" json:"work"`
+	// Groups are the only ones in which clients begin bookings, unless there are none.
+	Groups []int `toml:"groups,omitempty" json:"groups,omitempty"`
 
 	Style string  `toml:"style" json:"style"`
 	Call  string  `toml:"call" json:"call"`
