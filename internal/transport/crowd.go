@@ -34,7 +34,7 @@ func (e *Endpoint) rank() rank {
 	switch {
 	case e.listener != nil:
 		return rankListener
-	case e.Yields:
+	case e.Yields && !e.Awaits:
 		return rankYielding
 	case e.Idle:
 		return rankIdle

@@ -46,11 +46,15 @@ func (b *bench) Send(to protocol.Peer, m protocol.Message) {
 func newBench() *bench {
 	b := &bench{now: time.Second, told: map[protocol.ID]Result{}}
 	b.Client = New(3, b, func([]protocol.Epoch) {})
+	b.connect()
+	return b
+}
+
+func (b *bench) connect() {
 	for m := range protocol.Member(3) {
 		b.Connected(b.now, protocol.Peer(m)+1, protocol.Identity{Role: protocol.RoleAcceptor, Member: m})
 		b.Receive(b.now, protocol.Peer(m)+1, protocol.Notice{Version: 1, Serving: true})
 	}
-	return b
 }
 
 func (b *bench) submit() *Call {
