@@ -70,7 +70,7 @@ func (pr *pruner) countKeptLists() {
 // so a round takes longer the more of those there are.
 func (pr *pruner) sendFloors() {
 	const longestRound = 9 * floorsInterval
-	groups := 0
+	groups := pr.cfg.ImaginedGroups
 	for _, g := range pr.layout.Groups {
 		if g.Stage != protocol.Retired {
 			groups++

@@ -228,10 +228,11 @@ func (bd *binder) onCovered(from *session, m protocol.Covered) {
 }
 
 // passLastCount follows the end of a session. Its last mark may have covered a commit here, and have reached nobody else.
+// Or it may have been posted only to this group, as its home, which may retire.
 func (bd *binder) passLastCount(s *session) {
 	var marks []protocol.StoreMark
 	for _, name := range s.Services {
-		if m, found := bd.mark(name, s.post.Own.Writer); found && m.State >= protocol.Serving && s.post.Covers > 0 {
+		if m, found := bd.mark(name, s.post.Own.Writer); found && m.State >= protocol.Serving && (s.post.Covers > 0 || len(bd.layout.Groups) > 1) {
 			marks = append(marks, m)
 		}
 	}
