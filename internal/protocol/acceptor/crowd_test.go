@@ -82,6 +82,34 @@ func TestThousandsOfClientsHearOfANewEpochWithinASecondAndFewAtOnce(t *testing.T
 	}
 }
 
+func TestAClientAmongThousandsHearsOfFewOfABusyCoordinatorsEpochs(t *testing.T) {
+	b := newBench()
+	b.run()
+	own := b.minter.minting.series
+	b.hear(1, 1, protocol.Extended{Series: own.ID, Reach: own.Reach})
+	b.run()
+	for i := range protocol.Peer(2000) {
+		b.Connected(b.now, firstOfCrowd+i, protocol.Identity{Role: protocol.RoleClient})
+	}
+	noticesFor := func(m protocol.Submit) int {
+		b.sent = nil
+		b.minter.roll()
+		b.Tick(b.now)
+		b.Receive(b.now, firstOfCrowd, m)
+		return sentOf[protocol.Notice](b)
+	}
+	told := 0
+	for range 1 + 2*submitsPerNotice {
+		told += noticesFor(protocol.Submit{})
+	}
+	if told != 3 {
+		t.Errorf("it was told %d times; want 3", told)
+	}
+	if noticesFor(protocol.Submit{Retries: 1}) != 1 {
+		t.Error("a retry was not told")
+	}
+}
+
 // A tape is a log that keeps its records.
 type tape struct {
 	Storage
