@@ -78,6 +78,7 @@ func (w *world) book(load int) {
 // try submits a booking, and again for the causes for which Commit would.
 func (b *booker) try(k *booking) {
 	w := b.w
+	var epoch protocol.Epoch
 	done := func(r client.Result) {
 		cause := r.Why.Cause
 		again := cause == protocol.Stale || r.Outcome == protocol.Aborted && (cause == protocol.Abandoned || cause == protocol.Unreachable || cause == protocol.NoQuorum)
@@ -86,7 +87,7 @@ func (b *booker) try(k *booking) {
 			return
 		}
 		if r.Outcome == protocol.Committed {
-			w.tally.waits = append(w.tally.waits, w.now-w.waiting[k])
+			w.tally.noteCommit(w.now, w.now-w.waiting[k], epoch.Series.Opener())
 		} else {
 			w.tally.failed[cause]++
 		}
@@ -100,8 +101,8 @@ func (b *booker) try(k *booking) {
 			done(client.Result{Why: protocol.Why{Cause: protocol.NoQuorum}})
 			return
 		}
-		m, epoch := protocol.Submit{Ops: k.ops}, b.epochs[w.rand.IntN(len(b.epochs))]
-		if w.sole {
+		m := protocol.Submit{Ops: k.ops}
+		if epoch = b.epochs[w.rand.IntN(len(b.epochs))]; w.sole {
 			epoch = b.epochs[0]
 		}
 		binary.BigEndian.PutUint64(m.Nonce[:], w.rand.Uint64())

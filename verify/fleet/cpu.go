@@ -49,7 +49,8 @@ func (c *cpu) turn(p *process) time.Duration {
 		spent += w.scaled(sendCost)
 		p.emitIn(max(spent, c.member.busyUntil-w.now), to, packet)
 	})
-	w.tally.link, w.tally.longestTurn = w.tally.link+spent, max(w.tally.longestTurn, spent)
+	w.tally.links[c.member.self] += spent
+	w.tally.longestTurn = max(w.tally.longestTurn, spent)
 	if c.freeAt = max(w.now+max(spent, pollInterval), c.member.busyUntil); len(c.socket) > 0 {
 		return 0
 	}

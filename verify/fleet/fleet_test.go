@@ -3,10 +3,12 @@
 package main
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/knownbug"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // Handshakes cost so much here that these thousand endpoints keep an acceptor as busy as 16,000 would.
@@ -29,8 +31,24 @@ func TestAFleetOutlastsARestartAndABlackout(t *testing.T) {
 	if max(got.took[settled], got.took[clientsBack]) > 5*time.Second {
 		t.Error("that is too late")
 	}
-	if got.took[servicesBack] > got.took[clientsBack]*9/10 {
-		t.Error("the services were not let in ahead of the clients")
+
+	w.idle()
+	if got := w.measure(func() { w.cutPower(w.members, outage) }); got.took[servicesBack] > got.took[clientsBack]*9/10 {
+		t.Errorf("the services were not let in ahead of clients that wait for nothing: %v", got)
+	}
+}
+
+// The services take three seconds to return.
+func TestAReturningAcceptorTakesNoWorkBeforeItsServicesAreBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(shape{acceptors: 3, cores: 8, services: 400, replicas: 1, clients: 20, rate: 1000, handshake: 28 * ms, phase: time.Second, sole: true, uniform: true})
+	w.measure(w.start)
+	w.measure(w.steady)
+	if got := w.measure(w.restart); len(got.failed) > 0 || got.messages[reflect.TypeFor[protocol.Refusal]()] > len(got.waits)/100 {
+		t.Error(got)
+	}
+	if got := w.measure(w.steady); got.begunAt[0] < len(got.waits)*9/10 {
+		t.Errorf("it has not taken its work back: %v", got)
 	}
 }
 
@@ -43,11 +61,9 @@ func TestAFleetThatIsSlowToReconnectSettlesInTime(t *testing.T) {
 	if got.longestLock > outage+5*time.Second {
 		t.Errorf("the services that held locks were not let in first: %v", got)
 	}
-	t.Run("its callers are answered too", func(t *testing.T) {
-		if knownbug.Fails(t, "open-22"); got.took[settled] > 5*time.Second {
-			t.Error(got)
-		}
-	})
+	if got.took[settled] > 5*time.Second {
+		t.Errorf("the callers were not answered in time: %v", got)
+	}
 }
 
 // This is a hundredth of 400 services with 30 replicas each and 4,000 clients, at 5,000 bookings a second, on small acceptors.

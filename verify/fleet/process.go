@@ -98,10 +98,13 @@ func (p *process) turn() {
 		return
 	}
 	p.turnDue = protocol.Never
-	if p.cpu != nil {
-		p.turnIn(p.cpu.turn(p))
-	} else {
+	switch {
+	case p.cpu == nil:
 		p.turnIn(p.step(p.emit))
+	case p.w.now < p.cpu.freeAt: // the turn was asked for during the last, before its cost was known
+		p.turnIn(0)
+	default:
+		p.turnIn(p.cpu.turn(p))
 	}
 }
 
@@ -114,6 +117,9 @@ func (p *process) step(emit func(netip.AddrPort, []byte)) time.Duration {
 func (p *process) emit(to netip.AddrPort, packet []byte) { p.emitIn(0, to, packet) }
 
 func (p *process) emitIn(d time.Duration, to netip.AddrPort, packet []byte) {
+	if int(p.index) >= p.w.acceptors || int(to.Port()) >= p.w.acceptors {
+		p.w.tally.outerPackets++
+	}
 	if p.w.tally.packets++; p.w.rand.Float64() >= loss {
 		receiver, copied := p.w.processes[to.Port()], transport.Packet{Addr: p.address(), Data: bytes.Clone(packet)}
 		p.w.after(d+delay, func() { receiver.receive(copied) })

@@ -33,6 +33,9 @@ type hold struct {
 func (w *world) addStore(name string) {
 	n := len(w.stores)
 	s := &store{id: protocol.StoreID(n + 1), name: name, weight: math.Pow(float64(n+1), -serviceSkew)}
+	if w.uniform {
+		s.weight = 1
+	}
 	if s.floors, s.held, s.fence = map[protocol.SeriesID]uint32{}, map[protocol.ID]hold{}, map[protocol.ID]bool{}; n > 0 {
 		s.weight += w.stores[n-1].weight
 	}
@@ -67,6 +70,9 @@ func (w *world) addReplica(s *store) {
 	r.RequireClaim(func(b protocol.Binding, _ bool) { log.Panicf("%s has a rival: %+v", s.name, b) })
 	r.RequireMarks(r)
 	r.CountsFailovers()
+	if w.groups > 1 {
+		r.ImaginedHome = new(protocol.GroupID(int(s.id) % w.groups))
+	}
 	r.begin(n, r.Participant)
 	r.Claim(s.id, 0)
 	w.hosts = append(w.hosts, r)

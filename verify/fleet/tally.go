@@ -24,9 +24,16 @@ type tally struct {
 	failed      map[protocol.Cause]int
 	longestLock time.Duration
 
-	packets           int
-	messages          map[reflect.Type]int // to and from acceptors
-	link, longestTurn time.Duration        // of the acceptors' links, as modelled
+	commits []int // in each second
+	begunAt [protocol.MaxMembers]int
+
+	packets      int
+	outerPackets int                  // those that are not between acceptors
+	messages     map[reflect.Type]int // to and from acceptors
+
+	// The work of the acceptors' links, as modelled.
+	links       [protocol.MaxMembers]time.Duration
+	longestTurn time.Duration
 
 	// The state machines' work, if it is timed.
 	machines    [protocol.MaxMembers]time.Duration
@@ -50,6 +57,16 @@ func (t *tally) noteTick(now time.Duration, m protocol.Member, took time.Duratio
 	t.ticks[key] = max(t.ticks[key], took)
 }
 
+func (t *tally) noteCommit(now, wait time.Duration, begunAt protocol.Member) {
+	second := int((now - t.began) / time.Second)
+	for len(t.commits) <= second {
+		t.commits = append(t.commits, 0)
+	}
+	t.commits[second]++
+	t.begunAt[begunAt]++
+	t.waits = append(t.waits, wait)
+}
+
 func quantile(all []time.Duration, q float64) time.Duration {
 	if slices.Sort(all); len(all) == 0 {
 		return 0
@@ -71,17 +88,19 @@ func (t tally) String() string {
 		for _, worked := range t.machines[:t.acceptors] {
 			each = append(each, worked/time.Duration(n))
 		}
-		line("a booking: %.1f packets, and %v of the state machines", float64(t.packets)/float64(n), each)
+		line("commits in each second: %v; by the acceptor at which they began: %v", t.commits, t.begunAt[:t.acceptors])
+		line("a booking: %.1f packets, of which %.1f outer, and %v of the state machines",
+			float64(t.packets)/float64(n), float64(t.outerPackets)/float64(n), each)
 	}
 	seconds, ticks := t.length.Seconds()*float64(t.acceptors), slices.Collect(maps.Values(t.ticks))
-	line("an acceptor: %.3f cores for its link, whose longest turn took %v, and at most %.3f for its state machine",
-		t.link.Seconds()/seconds, t.longestTurn, slices.Max(t.machines[:]).Seconds()/t.length.Seconds())
+	line("the busiest acceptor: %.3f cores for its link, whose longest turn took %v, and %.3f for its state machine",
+		slices.Max(t.links[:]).Seconds()/t.length.Seconds(), t.longestTurn, slices.Max(t.machines[:]).Seconds()/t.length.Seconds())
 	line("a second's longest tick: %v at the median and %v at most; a part of a checkpoint: %v and %v",
 		quantile(ticks, 0.5), quantile(ticks, 1), quantile(t.checkpoints, 0.5), quantile(t.checkpoints, 1))
 	var rates []string
 	for _, kind := range slices.SortedFunc(maps.Keys(t.messages), func(x, y reflect.Type) int { return cmp.Compare(t.messages[y], t.messages[x]) }) {
 		rates = append(rates, fmt.Sprintf("%s %.0f", kind.Name(), float64(t.messages[kind])/seconds))
 	}
-	line("its commonest messages, a second: %s", strings.Join(rates[:min(len(rates), 14)], ", "))
+	line("its commonest messages, a second: %s", strings.Join(rates[:min(len(rates), 24)], ", "))
 	return b.String()
 }

@@ -26,12 +26,13 @@ const (
 
 // A shape is a fleet's size and load.
 type shape struct {
-	acceptors, cores            int
-	services, replicas, clients int
-	rate                        float64
-	scale                       int // if set, each process stands for so many, in what its packets cost and the time that a launch takes
-	phase, handshake            time.Duration
-	sole, timed, collects       bool
+	groups                         int // of which this is one
+	acceptors, cores               int
+	services, replicas, clients    int
+	rate                           float64
+	scale                          int // if set, each process stands for so many, in what its packets cost and the time that a launch takes
+	phase, handshake               time.Duration
+	sole, uniform, timed, collects bool
 }
 
 // A world is everything in one run.
@@ -182,9 +183,14 @@ func (w *world) blackout() { w.interrupt(w.members, outage) }
 // absence takes a third of the group away, as the loss of a zone does.
 func (w *world) absence() { w.interrupt(w.members[:w.acceptors/3], w.phase) }
 
-// interrupt kills some acceptors under load. Its times count from their return.
+// interrupt kills some acceptors under load.
 func (w *world) interrupt(victims []*member, length time.Duration) {
 	w.setLoad(true)
+	w.cutPower(victims, length)
+}
+
+// cutPower counts its times from the acceptors' return.
+func (w *world) cutPower(victims []*member, length time.Duration) {
 	for _, m := range victims {
 		m.kill()
 	}
