@@ -26,6 +26,12 @@ func (c *Client) publishEpochs() {
 	}
 	if !slices.Equal(epochs, c.epochs) || served && !c.served && len(epochs) == 0 {
 		c.epochs = slices.Clone(epochs)
+		for _, w := range c.windows {
+			w.offered = false
+		}
+		for _, epoch := range epochs {
+			c.windowOf(epoch.Series.Group()).offered = true
+		}
 		c.onEpochs(c.epochs)
 	}
 	c.served = served

@@ -51,3 +51,23 @@ func TestCallersWaitAnewWhenAcceptorsServeWithNoEpoch(t *testing.T) {
 		t.Errorf("the owner was told %d times; want once", told)
 	}
 }
+
+func TestAGroupThatIsStuckHoldsUpNoOther(t *testing.T) {
+	b := newBench()
+	const otherPeer, otherGroup = 4, 1
+	b.Connected(b.now, otherPeer, protocol.Identity{Role: protocol.RoleAcceptor, Group: otherGroup})
+	epoch := protocol.Epoch{Series: protocol.Era{}.NewSeries(protocol.GroupID(otherGroup).Acceptor(0), 1)}
+	b.Receive(b.now, otherPeer, protocol.Notice{Version: 1, Serving: true, Epoch: epoch})
+	for range 2000 { // none is answered, so the line fills and sheds
+		b.submit()
+		b.step(0, nil)
+	}
+	if b.refused() == 0 {
+		t.Fatal("the first group was not full")
+	}
+	b.sent = nil
+	b.Start(b.now, &Call{Submit: protocol.Submit{ID: protocol.ID{Epoch: epoch}, Ops: []protocol.Op{{Service: "yard"}}}, Done: func(Result) {}})
+	if len(b.sent) != 1 || b.sent[0].to != otherPeer || b.Capacity() != MaxSubmissions {
+		t.Errorf("it sent %+v, and has room for %d", b.sent, b.Capacity())
+	}
+}

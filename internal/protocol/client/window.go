@@ -3,19 +3,35 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
 )
 
 // New transactions wait here and nowhere else. A client has a window of transactions in flight, and a
-// [flow.Line] of those that do not fit.
+// [flow.Line] of those that do not fit. It has both for each group, or the slowest group would set the pace of all.
+// journal/groups-and-the-wait-on-separate-machines.md has the measurements.
 
 type window struct {
-	flow.Line // of *request, with those that have been sent back first
+	group     protocol.GroupID
+	offered   bool // the group takes new transactions
+	flow.Line      // of *request, with those that have been sent back first
 	bytes     int
 	overdue   int // transactions that still wait for room, and would have been refused by now if they could be
 	bypassing int // eighths of transactions that have bypassed the window; see bypassWindow
+}
+
+func (c *Client) windowOf(g protocol.GroupID) *window {
+	for _, w := range c.windows {
+		if w.group == g {
+			return w
+		}
+	}
+	w := &window{group: g, Line: flow.Line{Limit: flow.NewLimit(flow.RestingPerClient)}}
+	w.Max, c.windows = firstWindow, append(c.windows, w)
+	return w
 }
 
 // A place is where a request stands with the window. A lookup is always outside.
@@ -57,7 +73,7 @@ func (w *window) exempt(e *request) {
 // is down, perhaps for hours, and enough of those would shut out all other work.
 func (c *Client) exemptIfStuck(e *request) {
 	if c.Now-e.letInAt >= flow.LockTime {
-		c.window.exempt(e)
+		e.window.exempt(e)
 	}
 }
 
@@ -66,20 +82,31 @@ func (w *window) first() *request { return w.Waiting.Front().Value.(*request) }
 // Capacity is how many calls the client would hold if it took on all that it has room for. Its owner can
 // refuse the rest without waiting for a turn, and under overload that is most calls.
 func (c *Client) Capacity() int {
-	w := &c.window
-	if !w.Shedding(c.Now) {
+	room, shedding := 0, false
+	for _, w := range c.windows {
+		switch {
+		case !w.offered && len(c.epochs) > 0:
+		case !w.Shedding(c.Now):
+			return MaxSubmissions
+		default:
+			room, shedding = room+max(w.Max-w.InFlight, 0)+w.Room(c.Now), true
+		}
+	}
+	if !shedding {
 		return MaxSubmissions
 	}
-	return min(len(c.pending)+max(w.Max-w.InFlight, 0)+w.Room(c.Now), MaxSubmissions)
+	return min(len(c.pending)+room, MaxSubmissions)
 }
 
 // Backlogged reports whether transactions that cannot be refused have waited for room for as long as others may. Only
 // the owner can keep their wait short, by beginning no more.
-func (c *Client) Backlogged() bool { return c.window.overdue > 0 && len(c.epochs) > 0 }
+func (c *Client) Backlogged() bool {
+	return len(c.epochs) > 0 && slices.ContainsFunc(c.windows, func(w *window) bool { return w.overdue > 0 })
+}
 
 // enqueue sends a transaction if there is room, and otherwise puts it in line or refuses it.
 func (c *Client) enqueue(e *request) {
-	w, returning := &c.window, e.place == sentBack
+	w, returning := e.window, e.place == sentBack
 	c.MoveTo(&e.Route, routing.Nobody)
 	if maxWait := w.Arrive(c.Now); !e.submit.HoldsLocks() {
 		e.giveUpAt = min(e.giveUpAt, e.began+maxWait)
@@ -105,19 +132,19 @@ func (c *Client) enqueue(e *request) {
 
 func (c *Client) shed(e *request) {
 	if e.letInAt == 0 { // otherwise it spent its time elsewhere than in line
-		c.window.Refused(c.Now, c.Now-e.began)
+		e.window.Refused(c.Now, c.Now-e.began)
 	}
 	c.finish(e, Overloaded)
 }
 
 func (c *Client) hasRoom(e *request) bool {
-	w := &c.window
+	w := e.window
 	return w.bytes < maxWindowBytes && w.Admits(c.Now, w.InFlight, c.PassOver(&e.Route, e.submit.ID.Epoch.Series))
 }
 
 // admitQueued sends as many from the line as the window has room for.
-func (c *Client) admitQueued() {
-	for w := &c.window; w.Waiting.Len() > 0; {
+func (c *Client) admitQueued(w *window) {
+	for w.Waiting.Len() > 0 {
 		e := w.first()
 		if e.refusable() && c.Now > e.giveUpAt && w.Shedding(c.Now) {
 			c.shed(e) // its timer is behind thousands of others, and to send it now would take it near five seconds
@@ -134,7 +161,7 @@ func (c *Client) admitQueued() {
 }
 
 func (c *Client) letIn(e *request) {
-	w := &c.window
+	w := e.window
 	w.vacate(e, inside)
 	w.Add(&w.InFlight, 1)
 	w.bytes += e.submit.PayloadBytes()
@@ -145,13 +172,13 @@ func (c *Client) letIn(e *request) {
 // mayBypass reports whether a transaction that cannot be refused has waited too long, unless too many others have been let in for
 // that and not answered. Those include any whose callers gave up, since the acceptors carry on with them.
 func (c *Client) mayBypass(e *request) bool {
-	w := &c.window
+	w := e.window
 	return !e.refusable() && c.Now >= e.began+longestInLine && (e.bypassed || w.bypassing < 8*maxBypassing) && w.bytes < maxWindowBytes
 }
 
 func (c *Client) bypassWindow(e *request) {
 	if !e.bypassed {
-		c.window.bypassing += 8
+		e.window.bypassing += 8
 	}
 	e.unconditional, e.bypassed = true, true
 	c.letIn(e)
@@ -160,7 +187,7 @@ func (c *Client) bypassWindow(e *request) {
 // decided follows each outcome. Every outcome lowers the count of transactions that bypassed the window a
 // little, so that those whose callers gave up are not counted for ever.
 func (c *Client) decided(e *request, from protocol.Peer, why protocol.Why) {
-	w := &c.window
+	w := e.window
 	if e.place == inside && why.Cause != protocol.Timeout {
 		// Queues at the client or the coordinator show in the round trip between them too. A wait
 		// of very many round trips is a slow service's doing, and the service has a limit of its own.
