@@ -158,6 +158,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [own-machines](own-machines.md): What limits the main job when services have machines and disks of their own.
 - [four-groups](four-groups.md): Whether the rate grows with the number of groups.
 - [groups-and-the-wait-on-separate-machines](groups-and-the-wait-on-separate-machines.md): Four groups beside the sum of each alone, and the wait beside two-phase commit.
+- [home-groups](home-groups.md): A store posts its counts to one group, so that little grows with processes times acceptors.
+- [coordinators-in-a-crowd](coordinators-in-a-crowd.md): Where refused work goes, and when a restarted acceptor takes new work.
 - [runs-at-126a4212](runs-at-126a4212.md): Every run behind the results of that commit, beside `28b0bb78`, and what got worse.
 - [runs-at-35083f81](runs-at-35083f81.md): Every run behind the other loads and the table of stores, and the collapse of `fleet`.
 - [runs-at-b633fa1b](runs-at-b633fa1b.md): Every run behind the current figures for the main job and the scenarios.
