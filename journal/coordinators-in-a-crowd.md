@@ -1,1 +1,33 @@
 # Coordinators in a crowd
+
+## The problem
+
+In `scenarios/fleet.toml`, 4,000 endpoints share a machine that is too small for them, and three things made that worse than it had to be.
+A [swamped](swamped.md) sole coordinator refused work that no other member was offered. An acceptor that restarted became the sole coordinator again at once, before it had its services. And after a blackout, new work competed with the sessions and the recoveries, which [broke P4](bugs/open-22-a-large-fleet-after-a-blackout.md).
+
+## Work that is refused
+
+A client remembers for how long each member has told it to stay away. **A refused transaction gets one more try, at the next member that has not refused of late.** New work still begins at the sole coordinator.
+
+The first design moved the refused client's new work too, for as long as it was told to stay away. It lost, because a full link makes its own batches, and spreading the work filled all three links.
+These are single runs of 6 s in `verify/fleet`, with 100 services and 100 clients, and packets at eight times their cost. Each cell is the bookings that were refused.
+
+| offered a second | one more try at the next member | new work moves too | only refused work moves, to every member in turn |
+| --: | --: | --: | --: |
+| 2,400 | 0 | 223 | 760 |
+| 2,800 | 11 | 2,480 | 12 |
+| 3,400 | 0 | 6,600 | 2,101 |
+| 4,200 | 11,431 | not run | 338 |
+
+These runs are chaotic, so they show only that the middle column is worse. To try every member also took one seed of the simulator's starved restarts to 5.03 s, which breaks P4, and so it is one more try as before.
+What is new is that the try skips a member that is known to be full, and is made on swamped machines too. We have no figure for that by itself.
+
+## An acceptor that returns
+
+**An acceptor that starts among 48 service processes or more serves at once, and offers no epoch until they are back.** They count as back when under 1% have come in a quarter of a second, since a count of the missing would wait for the dead.
+It also waits while it is getting through many recoveries, and never for more than 8 s. One rule covers both cases: after a restart the others coordinate meanwhile, and after a blackout nobody does, so clients refuse new work without sending a packet.
+
+A client whose callers wait no longer yields to services in the handshakes, since P4 covers them too.
+
+With 16,000 service processes, 4,000 clients and 41,700 bookings a second in `verify/fleet`, **a blackout settled 2.9 s after the power returned,** where a sketch without this took 7.8. So the relay on each host was not built.
+The state machines' time was not charged. The services were back after 4.6 s, and new work was taken after about 6. **That is the price:** such a group refuses work for some seconds in which it might have committed a little. Its first seconds back were slow too, with a p99 of 1.6 s.

@@ -75,6 +75,15 @@ func (w *world) book(load int) {
 	w.bookers[w.rand.IntN(w.clients)].try(k)
 }
 
+// tryOnceServed waits without giving the client turns, which in a blackout would be most of a run's time.
+func (b *booker) tryOnceServed(k *booking) {
+	if len(b.epochs) == 0 && b.w.now < b.toldAt+flow.OutageAfter {
+		b.w.after(20*ms, func() { b.tryOnceServed(k) })
+	} else {
+		b.try(k)
+	}
+}
+
 // try submits a booking, and again for the causes for which Commit would.
 func (b *booker) try(k *booking) {
 	w := b.w
@@ -95,7 +104,7 @@ func (b *booker) try(k *booking) {
 	}
 	b.later(0, func() {
 		if len(b.epochs) == 0 && w.now < b.toldAt+flow.OutageAfter { // Commit waits that long for an acceptor
-			w.after(5*ms, func() { b.try(k) })
+			w.after(20*ms, func() { b.tryOnceServed(k) })
 			return
 		} else if len(b.epochs) == 0 {
 			done(client.Result{Why: protocol.Why{Cause: protocol.NoQuorum}})
