@@ -39,8 +39,10 @@ func (c *contest) workFor(seconds int, n *contestant, among []*contestant) (foll
 	return following
 }
 
+// servingThreeGroups has a store of its own, which asks for no routine lists.
 func servingThreeGroups() (*contest, *contestant) {
 	c := newContest(1, 3)
+	c.private = true
 	n := c.serveVolume(volume{}, 0)
 	c.heal()
 	c.run(10 * time.Second)

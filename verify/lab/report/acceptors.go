@@ -53,8 +53,10 @@ func (a *analysis) listAcceptors(tallies []*transactionTally) {
 		seated[p.Group]++
 		sum := Acceptor{Name: p.Name, Cores: ratio(float64(a.run.AcceptorCPU[p.Name]), int(a.run.End.Sub(a.run.Start)))}
 		for _, t := range tallies {
-			sum.Committed += t.begun[id].Committed
-			sum.Refused += t.begun[id].Refused
+			if !p.Spare { // what begins at a seat counts for the process that first had it
+				sum.Committed += t.begun[id].Committed
+				sum.Refused += t.begun[id].Refused
+			}
 		}
 		a.report.ByAcceptor = append(a.report.ByAcceptor, sum)
 	}
