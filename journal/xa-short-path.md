@@ -62,4 +62,4 @@ So what is left is rows and the count of migrations, and each of those is a guar
 | A savepoint in place of the first row. | It might save 200 µs. InnoDB learns of a savepoint only once it is in the transaction, which takes a statement more. Only argued. |
 | Leave the idle limit on between parts. | The server would close the pool's spare connections, and count each as aborted. Only argued. |
 
-`binlog_order_commits = OFF` tripled plain XA's rate in the prototype's runs. The crash and failover tests have not been run with it, so the guide does not recommend it.
+`binlog_order_commits = OFF` tripled plain XA's rate in the prototype's runs. The crash and failover tests were [run with it later](xa-precedents.md#binlog_order_commits).

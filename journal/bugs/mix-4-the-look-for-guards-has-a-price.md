@@ -19,6 +19,8 @@ These are µs for an ordinary `SELECT 1` in Go: the range of the medians of thre
 | after it, with a read-only transaction around it, as it was | 630 to 840 | 2,690 to 4,600 | 1,940 to 2,720 |
 | now | 170 to 220 | 190 to 240 | 190 to 280 |
 
+In MariaDB and MySQL, concurrent statements now share one look, which begins after they have all asked. Its query is prepared, and a missing outbox is found without the catalog. By themselves, on MySQL, the queries fell from 337 and 269 µs to 212 and 50. The table was not measured again.
+
 | option | why not |
 | --- | --- |
 | No look before any `SELECT`. | It can call a function that writes, even through a view. The survey may be older than the migration that made both. |
