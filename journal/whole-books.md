@@ -44,6 +44,8 @@ The acceptors forget in an hour, and a repair can take days. So the list is save
 To prepare the lost id again would need its payloads, since the id is their hash, and a store refuses an epoch below its floor. So a repair is a new transaction, whose idempotency key names the lost one.
 That gave "exactly once" under races and crashes with no new rule, and works from every library unchanged. The key's claim is kept for good, and exists only for a listed part.
 
+A repair may use only the store that lost the part. At first any shard of its service would do, but a move after the copy takes the lost changes to the new owner, where the repair would have applied them twice.
+
 ## A lost key
 
 | option | cost | result |

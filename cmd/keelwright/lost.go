@@ -194,7 +194,7 @@ func (r lostReport) print(w io.Writer, lists []*lost.List) {
 			fmt.Fprintln(w, "Its store cannot keep this list, so save it. Repair the data by hand, and then give --settle-all.")
 		}
 		if slices.ContainsFunc(l.Left(), func(p loss.Part) bool { return p.Client == shard.Mover || len(lists) > 1 && p.Client == "" }) {
-			fmt.Fprintln(w, "Slots may have moved since the copy, and have taken some of these changes to another shard. Look there before you repair one.")
+			fmt.Fprintln(w, "Slots may have moved since the copy. Their changes may be at the new owner, and rows that came here are not listed: see what `keelwright shard repair` has said.")
 		}
 	}
 }

@@ -79,7 +79,7 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 			return "", err
 		}
 		for _, late := range lates {
-			if err := late(ctx, work, protocol.IDFromBytes(req.Tx)); err != nil {
+			if err := late(ctx, work, protocol.IDFromBytes(idFor(req.Part, in))); err != nil {
 				return "", err
 			}
 		}
@@ -116,8 +116,9 @@ func (h *Host) complete(ctx context.Context, work api.Work, req api.Request, cli
 		if err := h.p.sharding.Fence(ctx, work, in.Slot); err != nil {
 			return "", err
 		}
-		slot := new(api.ResultSlot)
-		if err := work.Call(ctx, api.WithResultSlot(req, slot)); err != nil || in.NoResult {
+		slot, call := new(api.ResultSlot), req
+		call.Tx = idFor(req.Part, in)
+		if err := work.Call(ctx, api.WithResultSlot(call, slot)); err != nil || in.NoResult {
 			return "", err
 		}
 		if err := h.keepResult(ctx, work, req.Part, client, slot.Value); err != nil {

@@ -27,6 +27,14 @@ func repairOf(service, key string) (lost api.Part, is bool) {
 	return api.Part{Tx: id, Service: service}, err == nil
 }
 
+// idFor returns the id that a part's handler is told, which in a repair is the lost transaction's.
+func idFor(part api.Part, in steps.Instruction) api.ID {
+	if lost, is := repairOf(part.Service, in.Key); is {
+		return lost.Tx
+	}
+	return part.Tx
+}
+
 // repairRecord is what a repeat is told, which is only the lost transaction's id.
 func repairRecord(lost api.Part) []byte { return slices.Concat(lost.Tx[:], steps.Record{}.Encode()) }
 
@@ -65,7 +73,11 @@ func (h *Host) findRepair(lost api.Part) (r steps.Reply, err error) {
 // completeRepair gives the store what the lost part would have left in it: its result, and its key.
 func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part, client string, result []byte, repair steps.Record) error {
 	for _, name := range repair.Services {
-		if shard.Service(name) != shard.Service(lost.Service) {
+		switch {
+		case name == lost.Service:
+		case shard.Service(name) == shard.Service(lost.Service): // a move may have taken the lost changes there before the restore
+			return api.Declined(fmt.Sprintf("the work's slot has moved to %s, which may have the lost changes already: look there, mend what it lacks, and settle the part", name))
+		default:
 			return api.Declined(fmt.Sprintf("a repair may use only the service that lost its part, and this one would apply work at %s again", name))
 		}
 	}

@@ -60,6 +60,8 @@ var checks = []check{
 	{"pasts of shards", []string{shard}, false, goTest("verify/e2e/shards", "TestABackupFromAnother.*|TestAShardThatGivesWay.*|TestAFormerOwnerThatIsRestoredFromAn.*|TestARestoredLeftoverIsKept.*|TestAfterGrowingTwice.*")},
 	{"whole services", []string{protocol}, false, goTest("verify/e2e/shards", "TestAnEmptyStoreDoesNotReplace.*")},
 	{"awaiting shards", []string{service, client}, false, goTest("verify/e2e/shards", "TestAwaitingAServiceFails.*|TestAwaitCallsACommitLost.*|TestAShardRefusesAnID.*")},
+	{"visitors", []string{protocol}, false, goTest(protocol+"/hostile", "FuzzVisitorsWithStepsAndDirectVotes")},
+	{"repairs", []string{service, client}, false, goTest("verify/e2e/restore", "TestOnlyAListedPartIsAppliedAgain")},
 	{"tags of parts", []string{service}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},
 	{"pauses", []string{pause}, false, goTest(pause, "TestAPauseHasNotHeld.*|TestEveryGroupThat.*|TestAPauseOutlivesIts.*")},

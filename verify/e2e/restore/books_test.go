@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
@@ -32,15 +33,17 @@ type books interface {
 }
 
 type embeddedBooks struct {
-	w   *world
-	dir string
-	db  *embedded.DB
+	w    *world
+	dir  string
+	db   *embedded.DB
+	seen sync.Map // the id that the handler was last told, by order
 }
 
-func newEmbedded(w *world) books { return &embeddedBooks{w: w, dir: w.TempDir()} }
+func newEmbedded(w *world) *embeddedBooks { return &embeddedBooks{w: w, dir: w.TempDir()} }
 
 func (b *embeddedBooks) open() store {
 	b.db = must(embedded.Open(b.dir, func(_ context.Context, tx *embedded.Tx, req keelwright.Request) error {
+		b.seen.Store(string(req.Payload), req.Tx)
 		if err := tx.Add(string(req.Payload), 1); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ import (
 
 func TestARestoredStoreIsRepairedToWholeBooks(t *testing.T) {
 	for name, newBooks := range map[string]func(*world) books{
-		"embedded":     newEmbedded,
+		"embedded":     func(w *world) books { return newEmbedded(w) },
 		"postgres":     func(w *world) books { return newSQL(w, localdb.Postgres, false) },
 		"reservations": func(w *world) books { return newSQL(w, localdb.Postgres, true) },
 		"mysql":        func(w *world) books { return newSQL(w, localdb.MySQL, false) },

@@ -55,12 +55,12 @@ type world struct {
 	billing books
 }
 
-func newWorld(t *testing.T, retention time.Duration) *world {
+func newWorld(t *testing.T, retention time.Duration, more ...string) *world {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
 	t.Cleanup(cancel)
 	w := &world{T: t, ctx: ctx}
-	w.cluster = must(localcluster.Start(ctx, localcluster.Config{Binary: binary, Dir: t.TempDir(), Services: []string{"vessel", "billing"}, Retention: retention}))
+	w.cluster = must(localcluster.Start(ctx, localcluster.Config{Binary: binary, Dir: t.TempDir(), Services: append([]string{"vessel", "billing"}, more...), Retention: retention}))
 	t.Cleanup(func() { check(w.cluster.Stop()) })
 	w.desk, w.billing = w.dial("desk"), newEmbedded(w)
 	w.serve("billing", w.billing)
@@ -101,13 +101,13 @@ func (w *world) serve(name string, b books, opts ...keelwright.Option) (stop fun
 }
 
 // acceptLoss starts the vessel's restored store, and then starts it again with the generation that its error names.
-func (w *world) acceptLoss(b books) (stop func(), word keelwright.Option) {
-	_, err := w.start("vessel", b)
+func (w *world) acceptLoss(b books, opts ...keelwright.Option) (stop func(), word keelwright.Option) {
+	_, err := w.start("vessel", b, opts...)
 	if !errors.Is(err, keelwright.ErrWrongStore) {
 		w.Fatalf("the restored store was not refused: %v", err)
 	}
 	word = keelwright.WithStoreGeneration(must(strconv.ParseUint(regexp.MustCompile(`GENERATION=(\d+)`).FindStringSubmatch(err.Error())[1], 10, 64)))
-	return w.serve("vessel", b, word), word
+	return w.serve("vessel", b, append(opts, word)...), word
 }
 
 // keelwright runs a command as the admin, and reports whether it succeeded.
@@ -136,6 +136,8 @@ type lostPart struct {
 	ID          keelwright.ID
 	Time        time.Time
 	Client, Key string
+	Store       string
+	RepairKey   string   `json:"repair_key"`
 	Others      []string `json:"other_services"`
 }
 
