@@ -63,14 +63,18 @@ type epoch struct {
 }
 
 // readEpochs returns the closed ones among [admin.EpochsPerRequest] epochs. An acceptor that fails is not asked again.
-func (o *Operator) readEpochs(ctx context.Context, c *catalog, store string, from protocol.Epoch) map[uint32]epoch {
-	views := map[uint32][]admin.EpochCommits{}
+// A patient search leaves out an epoch that has yet to close at some acceptor, which may know more of it than the others.
+func (o *Operator) readEpochs(ctx context.Context, c *catalog, store string, from protocol.Epoch, patient bool) map[uint32]epoch {
+	views, answered := map[uint32][]admin.EpochCommits{}, 0
 	owner := o.admin.Layout().Successor(from.Series.Group(), protocol.Retired)
 	c.sources = slices.DeleteFunc(c.sources, func(a admin.Answer[admin.Epochs]) bool {
 		if a.Group() != from.Series.Group() && a.Group() != owner {
 			return false
 		}
 		commits, err := o.admin.Commits(ctx, a, store, from)
+		if err == nil {
+			answered++
+		}
 		for _, e := range commits.Epochs {
 			views[e.Number] = append(views[e.Number], e)
 		}
@@ -78,7 +82,9 @@ func (o *Operator) readEpochs(ctx context.Context, c *catalog, store string, fro
 	})
 	epochs := map[uint32]epoch{}
 	for n, all := range views {
-		epochs[n] = merge(all)
+		if len(all) == answered || !patient {
+			epochs[n] = merge(all)
+		}
 	}
 	return epochs
 }

@@ -44,6 +44,7 @@ type search struct {
 	store   string
 	restore loss.Restore
 	catalog catalog
+	patient bool // this is not its last round
 
 	lost      []loss.Part
 	gaps      []Gap
@@ -61,6 +62,7 @@ func (s *search) run(ctx context.Context) (err error) {
 	}
 	for began, told := time.Now(), false; ; told = true {
 		waiting := false
+		s.patient = !told || time.Since(began) < closingWait
 		for _, series := range s.catalog.series {
 			kept := open[series.ID].Minus(series.Dropped)
 			s.forgotten = s.forgotten || series.Named && kept.Count() < open[series.ID].Count()
@@ -69,7 +71,7 @@ func (s *search) run(ctx context.Context) (err error) {
 			}
 			waiting = waiting || len(open[series.ID]) > 0 && !series.Lost
 		}
-		if !waiting || told && time.Since(began) >= closingWait {
+		if !waiting || !s.patient {
 			break
 		} else if !told && s.Progress != nil {
 			s.Progress("Waiting for the latest commits of " + s.store + " to be final, which takes about 20 seconds.")
@@ -99,7 +101,7 @@ func (s *search) searchSeries(ctx context.Context, series admin.Series, numbers 
 	latest := before // an epoch of unknown age is no older than the one before it
 	for _, r := range numbers {
 		for from := r.From; from < r.To; from += admin.EpochsPerRequest {
-			epochs := s.readEpochs(ctx, &s.catalog, s.store, protocol.Epoch{Series: series.ID, Number: from})
+			epochs := s.readEpochs(ctx, &s.catalog, s.store, protocol.Epoch{Series: series.ID, Number: from}, s.patient && !series.Lost)
 			for n := from; n < min(from+admin.EpochsPerRequest, r.To); n++ {
 				e, closed := epochs[n]
 				if !closed {

@@ -26,7 +26,11 @@ func (s *series) noteBegun(n uint32, now protocol.Time) {
 	s.begunAt[n] = now
 }
 
-func (lg *ledger) handOnRemains(e *epoch, closed protocol.Closed) {
+func (lg *ledger) handOnRemains(closed protocol.Closed) {
+	e := lg.epoch(closed.Epoch)
+	if e == nil {
+		return
+	}
 	r := Remains{Closed: closed, Instances: &e.Instances, Notes: e.notes}
 	if at, known := e.series.begunAt[e.name.Number]; known {
 		r.Age = lg.now - at
