@@ -35,7 +35,7 @@ The acceptors forget in an hour, and a repair can take days. So the list is save
 
 | option | result |
 | --- | --- |
-| A floor for each part | It asks nothing new of a store, but stores read all their floors often. Floors hold only the four times of a restore. |
+| A floor for each part | It asks nothing new of a store, but stores read all their floors often. Floors hold only a few times for each restore. |
 | Transactions of a client with a special name, as for shards | The operator would need a second credential, and the CA's key, in an emergency. |
 | **`KeepNotes`, which commits claims outside any work** | Chosen. It is one statement in each SQL store. It is optional, so the `Store` contract did not change. |
 
@@ -72,6 +72,9 @@ The copy travels as an empty key with a record, which `3970b333` passes over. Fo
 - **The audit found that a retry of a lost key was not called `Repeated`,** though it was given the first try's id.
 - **An acceptor passed any service's reply to any admin,** once admins could ask. The fuzzer of hostile peers found it. A session must now have asked.
 - **A search waited out its whole limit under a short retention,** for epochs that had been dropped meanwhile. It now reads the catalog again as it waits.
+
+Beside the tests, it was tried by hand with the agent and the Python library, and a PostgreSQL that was replaced under them by a base backup. That cluster was older than its retention of four minutes, and the list was rightly called complete.
+A search over a full hour at the main job's rate has not been timed.
 
 ## A joined handler's id
 

@@ -31,7 +31,7 @@ keep. Run it as soon as the service is up again, since they keep each only for t
 The list is then saved in the store, and stays until each part has been repaired by the
 application, or settled here. If the list may be incomplete, it says for which time and why.
 
-The exit status is 0 only if nothing is left to repair, and the list is complete.`,
+The exit status is 0 only if no such part or time is left to repair or settle.`,
 		Example: `  keelwright lost vessel --profile prod/admin.toml
   keelwright lost vessel --json | jq -r '.lost[].key'
   keelwright lost vessel --settle "$id"`,
@@ -58,7 +58,7 @@ The exit status is 0 only if nothing is left to repair, and the list is complete
 			} else if err := printJSON(cmd.OutOrStdout(), report); err != nil {
 				return err
 			}
-			if len(report.Lost) > 0 || !report.Complete {
+			if len(report.Lost)+len(report.Unknown) > 0 {
 				return errors.New("the books are not whole yet: see docs/guides/restoring.md")
 			}
 			return nil
@@ -141,7 +141,7 @@ type lostGap struct {
 }
 
 func newLostReport(lists []*lost.List) lostReport {
-	r := lostReport{Lost: []lostPart{}, Unknown: []lostGap{}}
+	r := lostReport{Complete: true, Lost: []lostPart{}, Unknown: []lostGap{}}
 	for _, l := range lists {
 		for _, p := range l.Parts {
 			switch p.State {
@@ -157,8 +157,8 @@ func newLostReport(lists []*lost.List) lostReport {
 		for _, g := range l.Gaps {
 			r.Unknown = append(r.Unknown, lostGap{l.Store, g})
 		}
+		r.Complete = r.Complete && len(l.Gaps) == 0 && !l.GaveUp
 	}
-	r.Complete = len(r.Unknown) == 0
 	return r
 }
 
@@ -185,10 +185,13 @@ func (r lostReport) print(w io.Writer, lists []*lost.List) {
 		for _, g := range l.Gaps {
 			fmt.Fprintf(w, "It may also lack commits %v.\n", g)
 		}
-		if len(l.Gaps) == 0 {
-			fmt.Fprintln(w, "The list is complete, but for any time that an operator has settled.")
-		} else {
+		switch {
+		case len(l.Gaps) > 0:
 			fmt.Fprintln(w, "If running this again does not help, compare the services' data for that time, and then give --settle-unknown.")
+		case l.GaveUp:
+			fmt.Fprintln(w, "The list may be incomplete for some time, which an operator has settled.")
+		default:
+			fmt.Fprintln(w, "The list is complete.")
 		}
 		if !l.Kept && !l.IsWhole() {
 			fmt.Fprintln(w, "Its store cannot keep this list, so save it. Repair the data by hand, and then give --settle-all.")

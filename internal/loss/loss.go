@@ -72,6 +72,7 @@ type Question struct {
 	Parts      []Part   `json:"parts,omitempty"`
 	Page       int      `json:"page,omitempty"`
 	At         uint32   `json:"at,omitempty"`
+	GiveUp     bool     `json:"give_up,omitempty"` // with Close, if the list has a gap
 	Key        []byte   `json:"key,omitempty"`
 	KeyService string   `json:"key_service,omitempty"`
 }
@@ -91,6 +92,7 @@ type Restore struct {
 	At     uint32 `json:"at,omitempty"`    // of the latest; 0 if there has been none
 	Since  uint32 `json:"since,omitempty"` // of the earliest whose list was not closed by then
 	Closed bool   `json:"closed,omitempty"`
+	GaveUp bool   `json:"gave_up,omitempty"` // an operator has closed the list of some restore, though it had a gap
 }
 
 // An Answer is a service's.

@@ -53,6 +53,8 @@ func (h *Host) answer(ctx context.Context, service string, q loss.Question) (a l
 	if a.KeepsList = h.notebook() != nil; a.Restore.At > 0 {
 		if a.Restore.Closed, err = h.p.hasReached(ctx, closedRestore, service, a.Restore.At); err != nil {
 			return a, err
+		} else if a.Restore.GaveUp, err = h.p.hasReached(ctx, gappedRestore, service, 1); err != nil {
+			return a, err
 		}
 	}
 	if changes := q.Verb == loss.Save || q.Verb == loss.Close || q.Verb == loss.Settle; changes && (q.At == 0 || q.At != a.Restore.At) {
@@ -74,7 +76,12 @@ func (h *Host) answer(ctx context.Context, service string, q loss.Question) (a l
 			a.Parts[i].State, err = h.stateOf(api.Part{Tx: a.Parts[i].ID, Service: service})
 		}
 	case loss.Close:
-		err = h.p.raise(ctx, identity.NamedMark(closedRestore+service, q.At))
+		if q.GiveUp {
+			err = h.p.raise(ctx, identity.NamedMark(gappedRestore+service, q.At))
+		}
+		if err == nil {
+			err = h.p.raise(ctx, identity.NamedMark(closedRestore+service, q.At))
+		}
 	case loss.Settle:
 		err = h.settle(ctx, service, q.IDs)
 	case loss.FindKey:

@@ -13,12 +13,13 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 )
 
-// A store remembers that it has been restored, until its books are whole again. That takes four floors for each service,
+// A store remembers that it has been restored, until its books are whole again. That takes five floors for each service,
 // so it asks nothing new of any store, and a later backup has exactly what was true of it. Each is the time of a restore.
 const (
 	latestRestore = "the latest restore of "
 	oldestOpen    = "the oldest restore that is not listed, of "
 	closedRestore = "the latest restore that is listed, of "
+	gappedRestore = "the latest restore whose list has a gap, of "
 	mendedRestore = "the latest restore that is repaired, of "
 )
 
@@ -31,7 +32,7 @@ type restores struct {
 	unmended atomic.Pointer[[]string] // the services whose books are not whole
 
 	mu    sync.Mutex
-	known map[string]loss.Restore // without Closed, which changes
+	known map[string]loss.Restore // with only the times, since the rest changes
 }
 
 func (p *Participant) hasReached(ctx context.Context, floor, service string, at uint32) (bool, error) {

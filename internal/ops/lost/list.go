@@ -19,6 +19,7 @@ type List struct {
 	Restored time.Time // the latest time; zero if it never was
 	Parts    []loss.Part
 	Gaps     []Gap
+	GaveUp   bool // an operator has settled some, so the list may be incomplete for good
 	// Kept says that the store has the list. Otherwise it is made anew each time, and no single part can be repaired or settled.
 	Kept bool
 
@@ -36,7 +37,7 @@ func (l *List) IsWhole() bool { return len(l.Gaps) == 0 && len(l.Left()) == 0 }
 // List returns a store's list. Until that has no gaps, or they are settled, it first searches the acceptors for more.
 func (o *Operator) List(ctx context.Context, store string) (*List, error) {
 	a, err := o.ask(ctx, store, loss.Question{Verb: loss.Describe})
-	l := &List{Store: store, Kept: a.KeepsList, restore: a.Restore}
+	l := &List{Store: store, Kept: a.KeepsList, GaveUp: a.Restore.GaveUp, restore: a.Restore}
 	if err != nil || a.Restore.At == 0 {
 		return l, err
 	}
@@ -106,9 +107,9 @@ func (o *Operator) save(ctx context.Context, l *List, page int, parts []loss.Par
 }
 
 func (o *Operator) close(ctx context.Context, l *List) error {
-	_, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Close, At: l.restore.At})
+	_, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Close, At: l.restore.At, GiveUp: len(l.Gaps) > 0})
 	if err == nil {
-		l.Gaps, l.restore.Closed = nil, true
+		l.Gaps, l.GaveUp, l.restore.Closed = nil, l.GaveUp || len(l.Gaps) > 0, true
 	}
 	return err
 }

@@ -231,6 +231,9 @@ func TestAListSaysFromWhenItCannotKnow(t *testing.T) {
 	}
 	w.lost("--settle-all")
 	w.awaitWarning(false)
+	if after := w.lost(); after.Complete && !r.Complete || len(after.Unknown) > 0 {
+		t.Errorf("once its gap has been settled, the list is %+v", after)
+	}
 }
 
 func TestAListIsCompleteThoughAnAcceptorHasCrashed(t *testing.T) {

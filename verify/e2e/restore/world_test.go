@@ -145,7 +145,7 @@ type lostPart struct {
 func (w *world) lost(flags ...string) (r report) {
 	w.Helper()
 	out, ok := w.keelwright(append([]string{"lost", "vessel", "--json"}, flags...)...)
-	if err := json.Unmarshal([]byte(out), &r); err != nil || ok != (r.Complete && len(r.Lost) == 0) {
+	if err := json.Unmarshal([]byte(out), &r); err != nil || ok != (len(r.Unknown)+len(r.Lost) == 0) {
 		w.Fatalf("`keelwright lost` succeeded: %t, and said: %s", ok, out)
 	}
 	return r
