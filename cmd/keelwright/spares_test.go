@@ -14,6 +14,8 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/dev/issuer"
+	"github.com/keelwright/keelwright/internal/dev/localcluster"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 )
@@ -90,12 +92,57 @@ func TestASpareTakesASeatAndTheMemberThatLostItBecomesOne(t *testing.T) {
 	}
 
 	// A profile that lists only a machine that has moved still leads to the group.
-	seeded := must(config.Load(filepath.Join(c.dir, "client.toml")))
-	seeded.Acceptors = seeded.Acceptors[:1]
+	c.commit(c.dialOnly("client.toml", 0))
+}
+
+// dialOnly leaves all but one acceptor out of a client's profile.
+func (c *fleet) dialOnly(profile string, acceptor int) *keelwright.Client {
+	seeded := must(config.Load(filepath.Join(c.dir, profile)))
+	seeded.Acceptors = seeded.Acceptors[acceptor:][:1]
 	if err := seeded.Save(filepath.Join(c.dir, "seeded.toml")); err != nil {
+		c.Fatal(err)
+	}
+	return c.dial("seeded.toml")
+}
+
+func TestASpareJoinsALaterGroupWithAnExternalCertificateAndRetiresWithIt(t *testing.T) {
+	c := newFleetWith(t, 4, "--spare-after 3s")
+	ca, addresses := issuer.New(), must(localcluster.FreeAddresses(6))
+	if err := (issuer.Files{"roots.crt": ca.Root}).Write(c.dir); err != nil {
 		t.Fatal(err)
 	}
-	c.commit(c.dial("seeded.toml"))
+	c.ok("trust-issuer --trust-domain example.com --bundle roots.crt" + withAuthority)
+	c.ok("rotate c/admin.toml c/client.toml c/services/yard.toml c/acceptor-0/acceptor.toml c/acceptor-1/acceptor.toml c/acceptor-2/acceptor.toml c/acceptor-3/acceptor.toml" + withAuthority)
+	const status = "status -p c/admin.toml"
+	defer c.participate("c/services/yard.toml", nil)()
+	add := func(first int, places []string) {
+		line := "add c --acceptors " + strings.Join(places, ",")
+		c.interrupt(line, "starting")
+		for i := range places {
+			c.serve(first+i, "")
+		}
+		c.ok(line, "is taking transactions")
+	}
+	add(16, addresses[:4])
+
+	c.fails("issue spare "+addresses[4]+withAuthority, "give the spare's with --group")
+	c.ok("issue spare " + addresses[4] + " --group 1" + withAuthority)
+	c.ok("pem-profile c/spare-1-0/acceptor.toml -o spare/profile.toml" + withAuthority)
+	files := ca.Issue("spiffe://example.com/keelwright/"+must(config.Load(filepath.Join(c.dir, "admin.toml"))).Cluster+"/spare/spare-1-0", issuer.NewKey())
+	files["ca.crt"] = ca.Root
+	if err := files.Write(filepath.Join(c.dir, "spare")); err != nil {
+		t.Fatal(err)
+	}
+	c.run(firstSpare, "serve --spare -p spare/profile.toml")
+	c.kill(17)
+	c.eventually(status, "The seat of acceptor 17 has been given to spare-1-0.")
+	id := c.commit(c.dial("c/client.toml"))
+
+	add(32, addresses[5:])
+	c.eventually("retire c --group 1", "acceptor/acceptor-19, spare/spare-1-0")
+	if outcome, err := c.dial("c/client.toml").Lookup(c.ctx, id); outcome != keelwright.Committed {
+		t.Errorf("%v was committed, and is now %v (%v)", id, outcome, err)
+	}
 }
 
 // adopt-2. The systemd unit keeps the profile on the data's disk.
@@ -110,6 +157,10 @@ func TestAnAcceptorThatLostItsDiskAndItsProfileReturnsAtItsAddress(t *testing.T)
 	c.ok("issue spare " + addresses[0].Address + " --authority c/authority.toml")
 	c.serveSpare(0, "")
 	c.awaitSeat(0, "spare-0-0")
+
+	// From then on the folder's profiles list the spare, and one that lists nothing else will do.
+	c.ok("revoke acceptor/acceptor-0 --authority c/authority.toml")
+	c.commit(c.dialOnly("c/client.toml", 0))
 
 	c.kill(1)
 	c.erase("c/acceptor-1/data")

@@ -160,6 +160,17 @@ func (w *world) mayHarm(a *acceptor) bool {
 	return !w.sparesOnly && !a.replaced() && others < len(a.group.members)-a.group.majority()
 }
 
+// keepAGuide adds to a healed majority a machine that the profiles list and that knows the layout, if it has none.
+// A spare's word on its own seat is never taken, so an emptied disk could not join it otherwise.
+func (w *world) keepAGuide(leftOut []*process) []*process {
+	g := w.groups[0]
+	guides := slices.DeleteFunc(slices.Clone(g.members), func(a *acceptor) bool { return a.replaces != nil || a.bad })
+	if len(guides) == 0 || slices.ContainsFunc(guides, func(a *acceptor) bool { return !slices.Contains(leftOut, a.process) }) {
+		return leftOut
+	}
+	return slices.DeleteFunc(leftOut, func(p *process) bool { return p == guides[0].process })
+}
+
 // demandHealing has a member die for good. A spare must have its seat in time, and the group must then survive as many deaths as at first.
 func (w *world) demandHealing() {
 	g := w.groups[0]

@@ -33,6 +33,7 @@ type overview struct {
 
 	Unapplied     []admin.Unapplied `json:"unapplied"`
 	CannotConnect []admin.Rejected  `json:"cannot_connect"`
+	Seats         []admin.SeatNote  `json:"seats"`
 	Failures      []failure         `json:"failures"`
 
 	inDoubt []inDoubt // oldest first
@@ -86,7 +87,7 @@ func (w *watcher) sample(ctx context.Context) {
 		o.Acceptors = append(o.Acceptors, acceptor{Answer: a, Group: int(a.Group()), Size: w.client.SizeOf(a.Group()), Majority: w.client.Majority(a.Group())})
 	}
 	o.Services = rankServices(admin.SummariseServices(statuses), newest.Newest)
-	o.CannotConnect = admin.CannotConnect(statuses)
+	o.CannotConnect, o.Seats = admin.CannotConnect(statuses), admin.DescribeSeats(statuses)
 	o.Unapplied, _ = admin.MergeUnapplied(pending)
 	for i, u := range o.Unapplied {
 		o.Unapplied[i].Error = u.Obstacle()

@@ -30,20 +30,29 @@ type Publication struct {
 	Version int64    `json:"version"`
 	Saved   []uint16 `json:"saved_by"`
 	Behind  []uint16 `json:"not_yet_saved_by"`
+
+	layout protocol.Layout // as those told it whom the list does not revoke
 }
 
 // ask offers the acceptors a list, if there is one, and returns their views.
 func (o Operator) ask(ctx context.Context, a *config.Authority, signed []byte) ([]admin.Answer[admin.Trust], error) {
+	client, err := o.client(a)
+	if err != nil {
+		return nil, err
+	}
+	return client.Trust(ctx, signed), nil
+}
+
+func (o Operator) client(a *config.Authority) (*admin.Client, error) {
 	envoy, err := a.Envoy()
 	if err != nil {
 		return nil, err
 	}
 	client, err := admin.NewClient(envoy)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		client.Timeout = o.Timeout
 	}
-	client.Timeout = o.Timeout
-	return client.Trust(ctx, signed), nil
+	return client, err
 }
 
 // publish has change sign a new list, given how things stand, and tells the acceptors.
@@ -75,8 +84,12 @@ func (o Operator) publish(ctx context.Context, change func(*config.Authority, Le
 // missed it cannot serve without meeting one that has it.
 func (o Operator) tell(ctx context.Context, a *config.Authority) (Publication, error) {
 	trust := a.Trust()
-	views, err := o.ask(ctx, a, trust.Signed)
-	p, behind := Publication{Version: trust.Version}, map[protocol.GroupID]int{}
+	client, err := o.client(a)
+	if err != nil {
+		return Publication{}, err
+	}
+	views := client.Trust(ctx, trust.Signed)
+	p, behind := Publication{Version: trust.Version, layout: client.Layout()}, map[protocol.GroupID]int{}
 	for _, answer := range views {
 		if answer.View != nil && bytes.Equal(answer.View.Signed, trust.Signed) {
 			p.Saved = append(p.Saved, answer.Acceptor)

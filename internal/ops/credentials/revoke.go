@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/ops/provision"
 	"github.com/keelwright/keelwright/internal/pki"
 )
 
@@ -18,7 +19,8 @@ type Revocation struct {
 	Force    bool     // even if one is, or may be; and also a holder that is neither listed nor connected
 }
 
-// Revoke shuts credentials out for good, and returns their keys.
+// Revoke shuts credentials out for good, and returns their keys. It is the operator's step after a spare has taken a dead
+// machine's seat, so it also lists such spares in the folder's profiles.
 func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p Publication, err error) {
 	p, err = o.publish(ctx, func(a *config.Authority, l Ledger) (err error) {
 		if r.Replaced {
@@ -38,6 +40,9 @@ func (o Operator) Revoke(ctx context.Context, r Revocation) (keys []pki.KeyID, p
 		}
 		return a.Revoke(slices.Concat(terms, keys)...)
 	})
+	if err == nil {
+		err = provision.NoteSeats(ctx, o.Authority, p.layout)
+	}
 	return keys, p, err
 }
 

@@ -14,11 +14,34 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/protocol/quorum"
 )
 
 // Edit is [Folder.Update] for an authority at any path, when the acceptors stay as they are.
 func Edit(ctx context.Context, authority string, change func(*config.Authority) error) error {
 	return Folder(filepath.Dir(authority)).update(ctx, authority, protocol.Layout{}, change, nil)
+}
+
+// NoteSeats is [Folder.Update] for only the seats that a layout's groups have given to spares. It does nothing if the authority has them all.
+func NoteSeats(ctx context.Context, authority string, layout protocol.Layout) error {
+	a, err := config.LoadAuthority(authority)
+	if err != nil {
+		return err
+	}
+	var given protocol.Layout
+	for _, g := range layout.Groups {
+		listed := config.InGroup(a.Acceptors, g.ID)
+		isNews := func(a config.Acceptor) bool {
+			return g.Hosts[a.Member()].Given() && g.Hosts[a.Member()].Generation > a.Generation
+		}
+		if len(listed) == len(g.Hosts) && quorum.Even(len(listed)) && slices.ContainsFunc(listed, isNews) {
+			given.Groups = append(given.Groups, protocol.Group{ID: g.ID, Hosts: g.Hosts})
+		}
+	}
+	if len(given.Groups) == 0 {
+		return nil
+	}
+	return Folder(filepath.Dir(authority)).update(ctx, authority, given, nil, nil)
 }
 
 // deliver writes the profiles that issue returns, by their paths, with credentials that last for validFor, unless that is 0.

@@ -123,9 +123,10 @@ function adviceOn({group, size, majority, serving, members}) {
       runbook('An acceptor that stays away', 'A lost disk')]]);
 }
 
-function showTrouble({acceptors, services, unapplied, cannot_connect, failures}) {
+function showTrouble({acceptors, services, unapplied, cannot_connect, failures, seats}) {
   const rows = [
     ...groupsOf(acceptors).flatMap(adviceOn),
+    ...(seats ?? []).filter(s => s.trouble).map(({text}) => ['Seats', [text, runbook('A lost disk')]]),
     ...(failures ?? []).map(({who, what}) => [who, [`${what}.`, runbook('A stuck participant')]]),
     ...unapplied.map(u => [u.service, [idLink(u.id), ` is ${u.outcome}, and not applied after ${duration(u.age_ns)}: ${u.error}`]]),
     ...(cannot_connect ?? []).map(({holder, reason}) => [holder, `cannot connect: ${reason}`]),
