@@ -199,6 +199,20 @@ func TestASeatIsForTheSpareThatKeepsTheZonesEven(t *testing.T) {
 	}
 }
 
+func TestASeatIsNotGivenWhileAMemberOfTheLastReleaseRestarts(t *testing.T) {
+	b := newTable(nil, 1, 2, 3)
+	b.Connected(0, 5, protocol.Identity{Role: protocol.RoleAcceptor, Member: 4, Version: protocol.Version5})
+	b.hear(0, 4, protocol.Hello{Incarnation: 4})
+	b.pass(2 * patience)
+	b.Disconnected(b.now, 5)
+	for _, want := range []bool{false, true} {
+		b.pass(patience * 2 / 3)
+		if _, asked := took[protocol.SeatBallot](b.bench); asked != want {
+			t.Errorf("%v after it left, a ballot had begun: %v", b.seater.silentFor(4), asked)
+		}
+	}
+}
+
 func TestASeatIsNotGivenInAnOddGroupOrBesideTheLastRelease(t *testing.T) {
 	if err := newBench().Offer(0, firstSpare); !errors.Is(err, ErrOddGroup) {
 		t.Errorf("a group of three answers %v", err)

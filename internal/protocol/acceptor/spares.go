@@ -81,9 +81,9 @@ func (st *seater) obstacle() error {
 		return errNotActive
 	}
 	const old = "%s runs release 3970b333, which cannot connect to a spare: upgrade it, and spares are then used"
-	for i := range st.peers.members {
-		if s := st.peers.members[i].session; s != nil && !s.Speaks(protocol.Version6) {
-			return fmt.Errorf(old, fmt.Sprint("acceptor ", s.Group.Acceptor(s.Member)))
+	for i := range protocol.Member(st.cfg.Size) {
+		if m := &st.peers.members[i]; m.ofLastRelease && (m.session != nil || st.silentFor(i) < st.cfg.SpareAfter) { // it may only be restarting
+			return fmt.Errorf(old, fmt.Sprint("acceptor ", st.cfg.Group.Acceptor(i)))
 		}
 	}
 	for _, s := range st.groups.outsiders {
