@@ -953,3 +953,5 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [mix-3](mix-3-a-repeated-deletion-stopped-a-move.md) | In MariaDB, a move stopped and blamed the function that deletes | fixed |
 | [mix-4](mix-4-the-look-for-guards-has-a-price.md) | A shard's look for guards slows ordinary statements, and fails some | partly open |
 | [adopt-2](adopt-2-a-lost-disk-could-not-return-at-its-address.md) | An acceptor that lost its profile with its disk could not return at its address | fixed |
+| [time-8101](time-8101-saved-transactions-came-in-waves.md) | Under overload, saved transactions came in ever larger waves | fixed |
+| [time-8102](time-8102-lookups-that-were-put-off-went-at-once.md) | Lookups that had been put off all went at once | fixed |

@@ -6,6 +6,7 @@
 
 **Fix.** `Begin` refuses as *busy* while a saved transaction of that client has waited for as long as any other may. No copy exists yet, so that refusal is true. At three times the capacity the longest wait is now 2.9 s,
 and at ten times 4.2 (`TestAClientThatSavesWhatItBeginsIsAnsweredInTimeUnderOverload`, in `verify/sim`). The cost is that `Begin` fails under overload.
+At ten times, 2 of 32 other seeds still take up to 5.8 s, even since [time-8101](time-8101-saved-transactions-came-in-waves.md).
 
 **Why the rest has no fix.** A transaction that was saved with `MarshalBinary` may have been submitted from elsewhere, so the client cannot say *refused*. It can say *aborted* only once F+1 acceptors have saved that (P2).
 Closing an epoch saves any number of aborts at once, but it takes every acceptor, and P4 asks only for a majority. A bare majority must ask each transaction's participants, which costs more than a commit.

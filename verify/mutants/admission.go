@@ -30,6 +30,6 @@ var admissionBugs = []bug{
 		{protocol, "!tk.mayBeStranded(c) && tk.admission", "tk.admission"},
 	}},
 	{"lookups-never-back-off", "A client sends any number of lookups to acceptors that are short of CPU.", []edit{
-		{protocol, "if c.Now >= c.pacedUntil {", "if true {"},
+		{protocol, "if c.Now >= c.pacedUntil && c.mayRelease(c.Now) {", "if true {"},
 	}},
 }

@@ -27,6 +27,9 @@ const swampedPause = 400 * time.Millisecond
 // lookupRate is how many more questions than answers a client's lookups may have, while the acceptors queue.
 var lookupRate = flow.Rate{Burst: 256, Interval: 10 * time.Millisecond}
 
+// Once they have stopped queueing, firstReleased more may go at once, and twice as many after each [flow.RetryInterval].
+const firstReleased, maxDoublings = 64, 12
+
 // maxSpareRequests is more than a busy client finishes in one turn.
 const maxSpareRequests = 256
 

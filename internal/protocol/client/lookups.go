@@ -15,6 +15,7 @@ import (
 type lookupPace struct {
 	pacedUntil protocol.Time
 	unanswered flow.Budget
+	released   int // since then
 }
 
 // putsOffLookup reports whether a request is a lookup that must not be sent yet, and if so has it woken later.
@@ -23,9 +24,9 @@ func (c *Client) putsOffLookup(e *request, repeat bool) bool {
 		return false
 	}
 	if c.BackedUp(e.submit.ID.Epoch.Series) { // an acceptor works in long turns, and shows no queue just after one
-		c.pacedUntil = c.Now + flow.OutageAfter
+		c.pacedUntil, c.released = c.Now+flow.OutageAfter, 0
 	}
-	if c.Now >= c.pacedUntil {
+	if c.Now >= c.pacedUntil && c.mayRelease(c.Now) {
 		return false
 	}
 	// Those that can have no answer must leave room for new ones.
@@ -35,4 +36,14 @@ func (c *Client) putsOffLookup(e *request, repeat bool) bool {
 	}
 	c.unanswered.Spend(c.Now, lookupRate, 1)
 	return false
+}
+
+// mayRelease ends the pacing by degrees. The queue may be gone only because thousands of lookups have been put off, and
+// to send those at once would make a far longer one.
+func (p *lookupPace) mayRelease(now protocol.Time) bool {
+	if doublings := (now - p.pacedUntil) / flow.RetryInterval; p.pacedUntil > 0 && doublings < maxDoublings && p.released >= firstReleased<<doublings {
+		return false
+	}
+	p.released++
+	return true
 }

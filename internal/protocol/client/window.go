@@ -21,6 +21,8 @@ type window struct {
 	bytes     int
 	overdue   int // transactions that still wait for room, and would have been refused by now if they could be
 	bypassing int // eighths of transactions that have bypassed the window; see bypassWindow
+
+	waryUntil protocol.Time // see [Client.Backlogged]
 }
 
 func (c *Client) windowOf(g protocol.GroupID) *window {
@@ -100,9 +102,16 @@ func (c *Client) Capacity() int {
 
 // Backlogged reports whether transactions that cannot be refused have waited for room for as long as others may. Only
 // the owner can keep their wait short, by beginning no more.
+//
+// Just after an overload has shown, a full window is enough. Otherwise a new line would form, and would bypass the
+// window in its turn, each time with the acceptors further behind.
 func (c *Client) Backlogged() bool {
-	return len(c.epochs) > 0 && slices.ContainsFunc(c.windows, func(w *window) bool { return w.overdue > 0 })
+	backlogged := func(w *window) bool { return w.overdue > 0 || c.Now < w.waryUntil && w.InFlight >= w.Max }
+	return len(c.epochs) > 0 && slices.ContainsFunc(c.windows, backlogged)
 }
+
+// noteOverload follows a coordinator's having no room for such a transaction, or one's bypassing the window.
+func (w *window) noteOverload(now protocol.Time) { w.waryUntil = now + flow.LockTime }
 
 // enqueue sends a transaction if there is room, and otherwise puts it in line or refuses it.
 func (c *Client) enqueue(e *request) {
@@ -181,6 +190,7 @@ func (c *Client) bypassWindow(e *request) {
 		e.window.bypassing += 8
 	}
 	e.unconditional, e.bypassed = true, true
+	e.window.noteOverload(c.Now)
 	c.letIn(e)
 }
 
