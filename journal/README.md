@@ -230,6 +230,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [a-participant-that-lies](a-participant-that-lies.md): What a service that votes both ways can still do.
 - [deploying](deploying.md): A replica that drains refuses nothing, and `Run` repeats what surely ran nothing.
 - [watching](watching.md): Spans come from the caller's own tracer, and metrics cost nothing until a collector is made.
+- [frameworks](frameworks.md): A view of TypeORM's `DataSource`, and one annotation for Spring.
 - [observability](observability.md): Metrics, traces and the console.
 - [saying-why](saying-why.md): Clients and services report what only they can see, past the state machine.
 - [recent-transactions](recent-transactions.md): An acceptor keeps its latest decisions in 20 MiB, for the console.

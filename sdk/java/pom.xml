@@ -30,6 +30,7 @@
     <spring.version>4.3.30.RELEASE</spring.version>
     <tomcat.version>10.1.60</tomcat.version>
     <hikari.version>2.7.9</hikari.version>
+    <hibernate.version>3.6.10.Final</hibernate.version>
     <junit.version>5.9.2</junit.version>
   </properties>
 
@@ -73,6 +74,12 @@
       <version>${spring.version}</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>org.springframework</groupId>
+      <artifactId>spring-context</artifactId>
+      <version>${spring.version}</version>
+      <scope>provided</scope>
+    </dependency>
 
     <dependency>
       <groupId>com.zaxxer</groupId>
@@ -84,6 +91,18 @@
       <groupId>org.springframework</groupId>
       <artifactId>spring-jdbc</artifactId>
       <version>${spring.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.springframework</groupId>
+      <artifactId>spring-orm</artifactId>
+      <version>${spring.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.hibernate</groupId>
+      <artifactId>hibernate-entitymanager</artifactId>
+      <version>${hibernate.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -117,7 +136,8 @@
         <configuration>
           <trimStackTrace>false</trimStackTrace>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <argLine>-XX:TieredStopAtLevel=1</argLine>
+          <!-- Spring 4 and Hibernate 3 define their proxies in a way that Java 17 has closed. -->
+          <argLine>-XX:TieredStopAtLevel=1 --add-opens java.base/java.lang=ALL-UNNAMED</argLine>
           <failIfNoTests>true</failIfNoTests>
         </configuration>
       </plugin>
@@ -151,6 +171,7 @@
         <spring.version>debian</spring.version>
         <tomcat.version>10.x</tomcat.version>
         <hikari.version>debian</hikari.version>
+        <hibernate.version>debian</hibernate.version>
         <junit.version>debian</junit.version>
       </properties>
     </profile>

@@ -244,6 +244,10 @@ final class Agent {
     }
   }
 
+  boolean hasPool() {
+    return pool != null;
+  }
+
   List<String> services() {
     return services;
   }

@@ -35,7 +35,8 @@ record EarlyHooks(Predicate<Object> mayRunEarly) {
     for (SharedCache cache : SharedCache.ofCallers()) {
       if (!mayRunEarly.test(cache)) {
         throw GuardedConnection.refuse(scope, "this mapper may cache rows before the Keelwright transaction's outcome is known: "
-            + "turn its shared cache off, and say so with Keelwright.lend(pool, size, hook -> hook == SharedCache." + cache + ")");
+            + "turn its shared cache off, and say so with Keelwright.lend(pool, size, hook -> hook == SharedCache." + cache + "), "
+            + "or with @EnableKeelwright(allow = SharedCache." + cache + ")");
       }
       if (cache != SharedCache.MYBATIS && !mayRunEarly.test(SharedCache.ENTITIES)) {
         scope.mayHaveChangedEntities = true;

@@ -21,7 +21,7 @@ import javax.sql.DataSource;
  * says whether the transaction may have committed. That is also so if the thread is interrupted.
  */
 public final class Keelwright implements AutoCloseable {
-  private static final int USUAL_POOL = 10; // HikariCP's default
+  static final int USUAL_POOL = 10; // HikariCP's default
 
   static final System.Logger LOG = System.getLogger(Keelwright.class.getPackageName());
 

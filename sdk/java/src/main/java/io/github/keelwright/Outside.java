@@ -29,6 +29,20 @@ final class Outside implements Place {
     }
   }
 
+  /** Puts a thread that has no place outside until {@link #end}, for a framework that does not start within one function. */
+  static Outside begin() {
+    var outside = new Outside(null, false);
+    CURRENT.set(outside);
+    return outside;
+  }
+
+  void end() {
+    ended = true;
+    if (CURRENT.get() == this) {
+      CURRENT.remove();
+    }
+  }
+
   /** Reports whether a task that this thread submits is surely this code's. A stage may be submitted by any thread, for a transaction that this code began. */
   boolean ownsSubmission() {
     return CURRENT.get() == this || Scope.current().isEmpty() && !ended && tries.isEmpty();
