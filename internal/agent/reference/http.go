@@ -31,7 +31,11 @@ func (lib *Library) Join(route Route) http.Handler {
 			status, body, _ := route.answer(nil, r) // the response shows the error
 			respond(w, status, body)
 		} else if err := lib.join(w, r, route); err != nil {
-			w.Header().Set(refusalHeader, "away")
+			refusal := "away"
+			if r.Header.Values(ticketHeader) == nil { // its handler has run
+				refusal = "unavailable"
+			}
+			w.Header().Set(refusalHeader, refusal)
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})

@@ -69,7 +69,7 @@ export async function respond(request: Raw<IncomingMessage>, response: Raw<Serve
     link = await connect();
     joined = await askToJoin(link, incoming, body);
   } catch (error) {
-    return unavailable(error);
+    return unavailable(error, "away");
   }
   if (!joined.scope) {
     incoming.resume(); // Node drops the rest of a body only if none has been asked for
@@ -145,8 +145,9 @@ function declined(thrown: unknown): Response | undefined {
   return thrown instanceof Decline ? new Response(thrown.message, { status: 409 }) : undefined;
 }
 
-function unavailable(error: unknown): Response {
-  return new Response(describe(error) + "\n", { status: 503, headers: { [refusalHeader]: "away" } });
+/** Its caller tries again after "away", so that is only for a request whose handler has not run. */
+function unavailable(error: unknown, refusal = "unavailable"): Response {
+  return new Response(describe(error) + "\n", { status: 503, headers: { [refusalHeader]: refusal } });
 }
 
 /** A handler that passed its request's headers on would otherwise hand out the ticket. */

@@ -1,7 +1,7 @@
 // TypeORM with one DataSource for the whole application, as the README has it.
 
 import assert from "node:assert/strict";
-import { beforeEach, describe, test } from "node:test";
+import { before, beforeEach, describe, test } from "node:test";
 
 import express from "express";
 import { AbortedError, Decline, type Handle, ordinary, outside } from "keelwright";
@@ -45,7 +45,7 @@ for (const [release, { DataSource, EntitySchema }] of Object.entries({ 1: latest
     relations: { invoice: { type: "many-to-one", target: "invoices" } },
   });
   const open = (more = {}) => outside(() => new DataSource({ type: "postgres", driver: driverFor(db), entities: [invoices, lines], ...more }).initialize());
-  const shared = await open();
+  let shared: latest.DataSource;
 
   /** Reads an invoice and saves it with one more line, which goes wrong if the read misses the transaction. It also rolls a write back. */
   const charge = async (tx: Handle, ref: string) => {
@@ -59,7 +59,8 @@ for (const [release, { DataSource, EntitySchema }] of Object.entries({ 1: latest
     return (await manager.findOneByOrFail(invoices, { ref })).doubled;
   };
 
-  await describe(`TypeORM ${release}`, () => {
+  void describe(`TypeORM ${release}`, () => {
+    before(async () => (shared = await open()));
     beforeEach(() => plainly("DELETE FROM lines; DELETE FROM invoices"));
 
     test("commits exactly the transactions that succeed, beside ordinary requests", async (t) => {

@@ -119,6 +119,7 @@ func (w *world) deployedOrder(n int, name, first, second string) order {
 }
 
 // docs/guides/deploying.md: "no transaction fails". Each replica is a client too, and nobody repeats an order.
+// An acceptor is killed before the second half of the replicas is replaced.
 func TestEveryReplicaIsReplacedUnderLoadWithNoFailedBooking(t *testing.T) {
 	w := newEmptyWorld(t, 0)
 	balancers, replicas := map[string]*balancer{}, [][]*replica{}
@@ -167,8 +168,10 @@ func TestEveryReplicaIsReplacedUnderLoadWithNoFailedBooking(t *testing.T) {
 		before := booked.Load()
 		w.eventually("more bookings are made", func() bool { return booked.Load() >= before+48 })
 	}
-	for _, old := range replicas[:2] {
-		progress()
+	for round, old := range replicas[:2] {
+		if progress(); round == 1 {
+			w.kill(w.roles[0])
+		}
 		startOneOfEach()
 		w.terminate(old[0].app, old[1].app, old[2].app, old[3].app)
 		progress() // beside agents that have no application

@@ -50,6 +50,8 @@ function health({acceptors, services, unapplied, failures}) {
   const slow = services.find(s => s.state === 'slow');
   if (serving === size && failures) return pill('warn', `Degraded: ${failures[0].who} ${failures[0].what}`);
   if (serving === size && slow) return pill('warn', `Degraded: ${slow.name} is slow`);
+  const troubled = services.find(s => s.trouble);
+  if (serving === size && troubled) return pill('warn', `Degraded: ${troubled.name} needs attention`);
   if (serving === size) return pill('good', `Healthy: all ${acceptors.length} acceptors are serving`);
   if (serving === 0) return pill('bad', `No majority${where}: nothing can be decided`);
   return pill('warn', `Degraded: ${serving} of ${size} are serving${where}` + (serving <= majority ? ', with none to spare' : '') +

@@ -84,5 +84,6 @@ def refused(reply: Message) -> Response:
     return Response(reply["status"], [], [reply.get("body", "").encode()]).add_headers(reply)
 
 
-def unavailable(error: Exception) -> Response:
-    return Response(503, [(REFUSAL_HEADER, "away"), _TEXT], [f"{describe(error)}\n".encode()])
+def unavailable(error: Exception, *, away: bool = False) -> Response:
+    """Its caller tries again after away. So that is only for want of an agent, and before the handler has run."""
+    return Response(503, [(REFUSAL_HEADER, "away" if away else "unavailable"), _TEXT], [f"{describe(error)}\n".encode()])

@@ -46,7 +46,7 @@ class Middleware:
             with self._kw._working(), Ordinary() as around, within(around):
                 response = self._join(ticket, around, environ)
         except KeelwrightError as error:
-            response = unavailable(error)
+            response = unavailable(error, away=not excess and not environ[ADMITTED_KEY])
         headers = [header for header in response.headers if not is_hop_by_hop(header[0])]  # WSGI leaves those to the server
         start_response(f"{response.status} {http.client.responses.get(response.status, 'Unknown')}", headers)
         return [b"".join(response.body)]

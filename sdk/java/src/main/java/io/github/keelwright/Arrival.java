@@ -103,7 +103,7 @@ final class Arrival implements Place {
       Thread.currentThread().interrupt();
     }
     ObjectNode answer = Link.message("").put("status", UNAVAILABLE).put("body", why + "\n");
-    answer.putObject("headers").put(Call.REFUSAL, "away");
+    answer.putObject("headers").put(Call.REFUSAL, scope == null ? "away" : "unavailable"); // a handler that has run may have made calls
     refusal = answer;
   }
 }
