@@ -71,6 +71,8 @@ The copy travels as an empty key with a record, which `3970b333` passes over. Fo
 
 - **The audit found that a retry of a lost key was not called `Repeated`,** though it was given the first try's id.
 - **An acceptor passed any service's reply to any admin,** once admins could ask. The fuzzer of hostile peers found it. A session must now have asked.
+- **After every acceptor had restarted, none knew when the open epochs began.** By reading, a lost commit of those that the store's floors had passed would be a gap, and could not be repaired. The record now has the time of the closing too.
+  No test shows that case: the one in which all three crash passes without the change.
 - **A search waited out its whole limit under a short retention,** for epochs that had been dropped meanwhile. It now reads the catalog again as it waits.
 
 Beside the tests, it was tried by hand with the agent and the Python library, and a PostgreSQL that was replaced under them by a base backup. That cluster was older than its retention of four minutes, and the list was rightly called complete.

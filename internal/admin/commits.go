@@ -40,6 +40,7 @@ type Commits struct {
 type EpochCommits struct {
 	Number  uint32    `json:"number"`
 	Begun   time.Time `json:"begun,omitzero"`
+	Closed  time.Time `json:"closed,omitzero"`
 	Commits []Commit  `json:"commits,omitempty"`
 	// Unknown has a bit for each commit of the list, which is set if the service may have had a part and the acceptor cannot say.
 	Unknown []byte `json:"unknown,omitempty"`

@@ -3,12 +3,13 @@
 //
 // The record is one acceptor's own. It is never copied, and no outcome depends on it. It has no payload.
 //
-//	record  version(1) begun(uvarint) count(uvarint) service(text)... roster... note...
+//	record  version(1) begun(uvarint) closed(uvarint) count(uvarint) service(text)... roster... note...
 //	roster  count(1) service(uvarint)...     one for each commit, in the list's order; the count is 0 if it is not known
 //	note    digest(8) client(text) key(text) [service(text)]     for the commits that this acceptor coordinated
 //	text    length(uvarint) byte...
 //
-// The time is in milliseconds since 1970, or 0 if it is not known. A note names a service if it has a key.
+// A time is in milliseconds since 1970, or 0 if it is not known. Version 1, which 4a7b16ec wrote, has only the first.
+// A note names a service if it has a key.
 package rosters
 
 import (
@@ -22,11 +23,14 @@ import (
 )
 
 const (
-	version     = 1
+	version     = 2
 	prefixBytes = 8 // of a digest, which is enough within one epoch
 
 	fewNotesBytes, usualNotesBytes = 512, 40 << 10
 )
+
+// Times are an epoch's, as one acceptor saw them. A restart loses the first, and a replay of the log has neither.
+type Times struct{ Begun, Closed time.Time }
 
 // A Commit is what a record says of one.
 type Commit struct {
@@ -51,8 +55,9 @@ func AppendNote(notes []byte, d protocol.Digest, client string, key []byte, keyS
 }
 
 // Append adds the record of an epoch.
-func Append(b []byte, begun time.Time, committed []protocol.Digest, in *paxos.Instances, notes []byte) []byte {
-	b = binary.AppendUvarint(append(b, version), uint64(max(begun.UnixMilli(), 0)))
+func Append(b []byte, at Times, committed []protocol.Digest, in *paxos.Instances, notes []byte) []byte {
+	b = binary.AppendUvarint(append(b, version), uint64(max(at.Begun.UnixMilli(), 0)))
+	b = binary.AppendUvarint(b, uint64(max(at.Closed.UnixMilli(), 0)))
 	b = binary.AppendUvarint(b, uint64(len(in.Services())))
 	for _, name := range in.Services() {
 		b = appendText(b, name)
@@ -71,11 +76,12 @@ func Append(b []byte, begun time.Time, committed []protocol.Digest, in *paxos.In
 var ErrUnreadable = errors.New("the record of an epoch's rosters cannot be read")
 
 // Decode returns a commit for each digest of the record's list.
-func Decode(b []byte, committed []protocol.Digest) (begun time.Time, commits []Commit, err error) {
+func Decode(b []byte, committed []protocol.Digest) (at Times, commits []Commit, err error) {
 	r := reader{rest: b}
-	r.require(r.take(1)[0] == version)
-	if ms := r.number(); ms > 0 {
-		begun = time.UnixMilli(int64(ms))
+	written := r.take(1)[0]
+	r.require(written == 1 || written == version)
+	if at.Begun = r.time(); written > 1 {
+		at.Closed = r.time()
 	}
 	var names []string
 	for n := r.number(); n > 0 && !r.failed; n-- {
@@ -102,9 +108,9 @@ func Decode(b []byte, committed []protocol.Digest) (begun time.Time, commits []C
 		}
 	}
 	if r.failed {
-		return time.Time{}, nil, ErrUnreadable
+		return Times{}, nil, ErrUnreadable
 	}
-	return begun, commits, nil
+	return at, commits, nil
 }
 
 // A reader returns zeros once it has met bad bytes.
@@ -137,3 +143,10 @@ func (r *reader) number() uint64 {
 }
 
 func (r *reader) text() string { return string(r.take(r.number())) }
+
+func (r *reader) time() time.Time {
+	if ms := r.number(); ms > 0 {
+		return time.UnixMilli(int64(ms))
+	}
+	return time.Time{}
+}

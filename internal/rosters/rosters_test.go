@@ -37,9 +37,9 @@ func TestARecordHasWhatItsAcceptorKnewAndNoMore(t *testing.T) {
 	want[1].Client, want[2].Client, want[2].Key, want[2].KeyService = "desk", "kiosk", "order\xff", "billing"
 	notes := AppendNote(AppendNote(nil, committed[2], "kiosk", []byte("order\xff"), "billing"), committed[1], "desk", nil, "")
 	notes = AppendNote(notes, protocol.Digest{1}, "of no commit in the list", nil, "")
-	for _, begun := range []time.Time{{}, time.UnixMilli(1e12)} {
+	for _, begun := range []Times{{}, {time.UnixMilli(1e12), time.UnixMilli(2e12)}} {
 		record := Append(nil, begun, committed, in, notes)
-		if at, got, err := Decode(record, committed); err != nil || !at.Equal(begun) || !reflect.DeepEqual(got, want) {
+		if at, got, err := Decode(record, committed); err != nil || at != begun || !reflect.DeepEqual(got, want) {
 			t.Errorf("a record of %v was read as of %v, with %v, or with other commits", begun, at, err)
 		}
 		for _, n := range []int{0, 1, 100, len(record) / 2, len(record) - 1} {
@@ -47,6 +47,13 @@ func TestARecordHasWhatItsAcceptorKnewAndNoMore(t *testing.T) {
 				t.Errorf("its first %d bytes were read", n)
 			}
 		}
+	}
+}
+
+func TestARecordOfVersion1IsRead(t *testing.T) {
+	at, got, err := Decode([]byte("\x01\x05\x01\x04yard\x01\x00"), []protocol.Digest{{}})
+	if err != nil || at != (Times{Begun: time.UnixMilli(5)}) || !reflect.DeepEqual(got, []Commit{{Services: []string{"yard"}}}) {
+		t.Errorf("it was read as %v, %v, %v", at, got, err)
 	}
 }
 
@@ -59,7 +66,7 @@ func BenchmarkCommit(b *testing.B) {
 		for _, d := range committed {
 			notes = AppendNote(notes, d, "desk", nil, "")
 		}
-		record = Append(record[:0], time.Time{}, committed, in, notes)
+		record = Append(record[:0], Times{}, committed, in, notes)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(committed)), "ns/commit")
 	b.ReportMetric(float64(len(record))/float64(len(committed)), "bytes/commit")

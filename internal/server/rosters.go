@@ -46,11 +46,14 @@ func (s *storage) keepRosters(r acceptor.Remains, now time.Time) {
 			return
 		}
 	}
-	var begun time.Time
-	if r.Age > 0 {
-		begun = now.Add(-r.Age)
+	var at rosters.Times
+	if s.started {
+		at.Closed = now
 	}
-	s.record = rosters.Append(s.record[:0], begun, r.List.Committed, r.Instances, r.Notes)
+	if r.Age > 0 {
+		at.Begun = now.Add(-r.Age)
+	}
+	s.record = rosters.Append(s.record[:0], at, r.List.Committed, r.Instances, r.Notes)
 	s.unflushed += len(s.record)
 	s.fail(s.archive.Put(series, key, s.record))
 }
@@ -99,7 +102,9 @@ func readCommits(from Archive, service string, e protocol.Epoch) (admin.EpochCom
 	}
 	commits := make([]rosters.Commit, len(list.Committed))
 	if blob, err = from.Get(uint64(e.Series), rostersKey(e.Number)); err == nil {
-		out.Begun, commits, err = rosters.Decode(blob, list.Committed)
+		var at rosters.Times
+		at, commits, err = rosters.Decode(blob, list.Committed)
+		out.Begun, out.Closed = at.Begun, at.Closed
 	}
 	if err != nil && !errors.Is(err, archive.ErrNotFound) {
 		return out, err

@@ -57,9 +57,9 @@ func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, er
 
 // An epoch is all that the acceptors in reach know of a service's commits in one.
 type epoch struct {
-	begun   time.Time // zero if none knows
-	commits []admin.Commit
-	unknown int // commits in which the service may have had a part
+	begun, closed time.Time // zero if none knows
+	commits       []admin.Commit
+	unknown       int // commits in which the service may have had a part
 }
 
 // readEpochs returns the closed ones among [admin.EpochsPerRequest] epochs. An acceptor that fails is not asked again.
@@ -92,9 +92,7 @@ func (o *Operator) readEpochs(ctx context.Context, c *catalog, store string, fro
 func merge(views []admin.EpochCommits) (e epoch) {
 	unknown, index := slices.Clone(views[0].Unknown), map[keelwright.ID]int{}
 	for _, v := range views {
-		if !v.Begun.IsZero() && (e.begun.IsZero() || v.Begun.Before(e.begun)) {
-			e.begun = v.Begun
-		}
+		e.begun, e.closed = earlier(e.begun, v.Begun), earlier(e.closed, v.Closed)
 		unknown = unknown[:min(len(unknown), len(v.Unknown))]
 		for i := range unknown {
 			unknown[i] &= v.Unknown[i]
@@ -111,4 +109,12 @@ func merge(views []admin.EpochCommits) (e epoch) {
 		e.unknown += bits.OnesCount8(b)
 	}
 	return e
+}
+
+// earlier passes over a time that is not known.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
 }

@@ -139,15 +139,16 @@ func (s *search) sift(ctx context.Context, e epoch, earliest time.Time, expired 
 		} else if a.Restore.At != s.restore.At || len(a.Findings) != len(commits) {
 			return errors.New("the store of " + s.store + " has been restored again meanwhile: run the command again")
 		}
-		// A store keeps a receipt for the retention and a minute more, from when the epoch has closed.
-		owesReceipts := !expired && time.Since(earliest) < s.catalog.retention+time.Minute
+		// A store keeps a receipt for the retention and a minute more, from when the epoch has closed. An acceptor may be late to hear of
+		// that, so its time counts only if no other is known, as when they have all restarted.
+		owesReceipts := !expired && (time.Since(earliest) < s.catalog.retention+time.Minute || e.begun.IsZero() && time.Since(e.closed) < s.catalog.retention)
 		for i, c := range commits {
 			switch {
 			case a.Findings[i] == loss.Has:
 				if !e.begun.IsZero() && (len(s.had) == 0 || !s.had[len(s.had)-1].Equal(e.begun)) {
 					s.had = append(s.had, e.begun)
 				}
-			case a.Findings[i] == loss.NoReceipt && !owesReceipts && (expired || !e.begun.IsZero()):
+			case a.Findings[i] == loss.NoReceipt && !owesReceipts && (expired || !e.begun.IsZero() || !e.closed.IsZero()):
 				s.forgotten = true
 			case a.Findings[i] == loss.NoReceipt && !owesReceipts:
 				s.addGap(Gap{From: earliest, Reason: noTimes})
@@ -162,7 +163,7 @@ func (s *search) sift(ctx context.Context, e epoch, earliest time.Time, expired 
 // end is a time by which an epoch's transactions had been submitted, or zero.
 func (e epoch) end() time.Time {
 	if e.begun.IsZero() {
-		return e.begun
+		return e.closed
 	}
 	return e.begun.Add(clockMargin)
 }

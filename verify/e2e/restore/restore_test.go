@@ -236,16 +236,24 @@ func TestAListSaysFromWhenItCannotKnow(t *testing.T) {
 	}
 }
 
-func TestAListIsCompleteThoughAnAcceptorHasCrashed(t *testing.T) {
-	w := newWorld(t, 0)
-	vessel := newEmbedded(w)
-	l, _, _ := w.loseBookings(vessel, func() {
-		w.cluster.Acceptors[0].Kill()
-		check(w.cluster.StartAcceptor(w.cluster.Issuer.Acceptors[0].ID))
-	})
-	r := w.lost()
-	if w.wantListed(r, l, vessel); !r.Complete {
-		t.Errorf("the list is not complete: %+v", r.Unknown)
+func TestAListIsCompleteThoughAcceptorsHaveCrashed(t *testing.T) {
+	for name, crashed := range map[string]int{"one": 1, "all": 3} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 0)
+			vessel := newEmbedded(w)
+			l, _, _ := w.loseBookings(vessel, func() {
+				for _, a := range w.cluster.Acceptors[:crashed] {
+					a.Kill()
+				}
+				for _, a := range w.cluster.Issuer.Acceptors[:crashed] {
+					check(w.cluster.StartAcceptor(a.ID))
+				}
+			})
+			r := w.lost()
+			if w.wantListed(r, l, vessel); !r.Complete {
+				t.Errorf("the list is not complete: %+v", r.Unknown)
+			}
+		})
 	}
 }
 
