@@ -105,9 +105,10 @@ func CallFrom(ctx context.Context) *Call {
 // Run is described at the root package's.
 func (c *Call) Run(ctx context.Context, checkUse func() error, f func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(c.ctx, cancel)
+	unhook := context.AfterFunc(c.ctx, cancel)
 	defer func() {
 		c.seal()
+		unhook() // or the stop would start a goroutine
 		c.stop()
 		cancel()
 	}()

@@ -17,8 +17,8 @@ import (
 )
 
 // lookWidth is how many parts are looked for at once. A SQL store answers for them all in one inspection.
-// A store that counts its failovers gets more if that would take over lookRounds, so that looking keeps up with its batches of commits.
-const lookWidth, lookRounds, maxLookWidth = 32, 8, 512
+// A store that counts its failovers is asked about up to maxLookWidth, since an inspection costs it far more than a further part does.
+const lookWidth, maxLookWidth = 32, 512
 
 // A marker is a participant's [participant.Marker]. A mark is a floor, so it asks nothing new of a store.
 type marker struct{ *Participant }
@@ -150,7 +150,7 @@ func (p *Participant) raise(ctx context.Context, floors ...protocol.Epoch) error
 func (p *Participant) lacks(n int, ask func(int) (has bool, err error)) ([]bool, error) {
 	width := lookWidth
 	if p.failovers.counted.Load() {
-		width = min(max(n/lookRounds, lookWidth), maxLookWidth)
+		width = maxLookWidth
 	}
 	lacks, errs := make([]bool, n), make([]error, min(width, n))
 	var wg sync.WaitGroup

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -28,7 +29,14 @@ const endStalled = `SELECT ` + terminate + ` FROM ` + sessions + ` AS a
 			OR query_start < now() - $2::text::int * interval '1 ms' AND coalesce(wait_event, '') !~ '^(SyncRep|WAL)'
 			AND EXISTS (SELECT FROM pg_locks l WHERE l.pid = a.pid AND locktype = 'advisory')) END`
 
+// stallRest is the least time between two of those, each of which copies the state of all the server's sessions.
+const stallRest = 250 * time.Millisecond
+
 func (s *Store) queueEndStalled(b *pgx.Batch) {
+	if last := s.stallsEnded.Load(); last != nil && time.Since(*last) < stallRest {
+		return
+	}
+	s.stallsEnded.Store(new(time.Now()))
 	b.Queue(endStalled, milliseconds(sqlstore.IdleLimit), milliseconds(sqlstore.StallLimit))
 	b.Queue(`SELECT set_config('role', $1, true)`, s.role)
 }

@@ -20,6 +20,10 @@ const (
 	leastOps  = 32
 	slowBatch = batchLimit / 4
 	maxBytes  = 1 << 20
+
+	// A batch costs the server about as much as enoughCompany further ops do. See journal/postgres-background.md.
+	enoughCompany      = 16
+	longestCompanyWait = 4 * time.Millisecond
 )
 
 var (
@@ -28,7 +32,7 @@ var (
 )
 
 // A batcher sends each batch with all the ops that came while the last was under way. So a quiet store adds no
-// wait, and a busy one does less work for each op. Its queues are bounded by the participant's limit on parts in progress.
+// wait to a vote, and a busy one does less work for each op. Its queues are bounded by the participant's limit on parts in progress.
 type batcher struct {
 	janitor *janitor
 	stop    context.CancelFunc
@@ -104,7 +108,28 @@ func (b *batcher) wait() bool {
 	for !b.closed && len(b.finishing)+len(b.beginning)+len(b.lagging) == 0 {
 		b.changed.Wait()
 	}
+	if rest := b.companyWait(); rest > 0 {
+		defer time.AfterFunc(rest, func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.changed.Signal()
+		}).Stop()
+		for !b.closed && b.companyWait() > 0 {
+			b.changed.Wait()
+		}
+	}
 	return !b.closed
+}
+
+// companyWait is how much longer a batch of nothing but commits waits for others to share its cost. It does so only while
+// another part is held, whose outcome is then on its way. Any other op ends the wait, and so overtakes no commit.
+func (b *batcher) companyWait() time.Duration {
+	n := len(b.finishing)
+	if n == 0 || n >= min(len(b.session.mirror.held), enoughCompany) || len(b.beginning)+len(b.lagging) > 0 ||
+		slices.ContainsFunc(b.finishing, func(o *op) bool { return o.kind != commitOp }) {
+		return 0
+	}
+	return longestCompanyWait - time.Since(b.finishing[0].queued)
 }
 
 // take makes a batch of the oldest ops, with only one for a part. A prepare costs the server more than an

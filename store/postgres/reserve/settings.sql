@@ -9,6 +9,12 @@ That is not enough if code reads a name that it builds, or makes a setting that 
 whatever a pooler or a login trigger has set. So it runs only in a session that has neither. In any other, a part that would need it fails.
 */}}
 {{define "routines for settings"}}
+CREATE FUNCTION {{.Schema}}.keelwright_is_harmless_{{.Hash}}() RETURNS boolean LANGUAGE plpgsql SET jit = off SET enable_seqscan = off AS {{.Quote}}
+BEGIN
+	RETURN NOT EXISTS (SELECT FROM pg_catalog.pg_proc p WHERE p.oid >= 16384 AND NOT pg_catalog.starts_with(p.proname, 'keelwright_')
+		AND ({{template "routine sets" .}} OR {{.RoutineCatches}}));
+END {{.Quote}};
+
 CREATE FUNCTION {{.Schema}}.keelwright_may_set_{{.Hash}}(names text[], expression_sets boolean) RETURNS boolean LANGUAGE plpgsql
 SET search_path = {{.SearchPath}} SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off SET lock_timeout = 1 AS {{.Quote}}
 BEGIN
@@ -147,7 +153,8 @@ END {{.Quote}};
 {{define "settings that were made"}}FROM pg_show_all_settings() s WHERE s.source = 'session' AND s.name !~ '^transaction_(isolation|read_only|deferrable)'{{end}}
 
 {{define "routines that set"}}FROM pg_proc p WHERE p.oid >= 16384 AND NOT starts_with(p.proname, 'keelwright_')
-	AND (p.prosrc ~* {{literal .MakesSetting}} OR p.prosqlbody::text ~ {{literal .StoresSetting}}){{end}}
+	AND ({{template "routine sets" .}}){{end}}
+{{define "routine sets"}}p.prosrc ~* {{literal .MakesSetting}} OR p.prosqlbody::text ~ {{literal .StoresSetting}}{{end}}
 
 {{/* A part fails by itself if its table has gone or is locked, and must not fail the batch. */}}
 {{define "runs code"}}{{if .Custom}}
