@@ -58,7 +58,7 @@ const (
 		SELECT pg_advisory_xact_lock_shared(CASE WHEN n < 32 THEN $5::int ELSE 0 END # ` + tableOID + `, seq::bit(32)::int) FROM event, counted WHERE n <= 32`
 )
 
-func marksInLocks(ctx context.Context, s session, _, _ int64) (marks []mark, err error) {
+func marksInLocks(ctx context.Context, s session, _ view) (marks []mark, err error) {
 	err = s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error {
 		var m mark
 		err := rows.Scan(&m.order, &m.seq)
@@ -70,13 +70,14 @@ func marksInLocks(ctx context.Context, s session, _, _ int64) (marks []mark, err
 }
 
 // marksInRows is for MariaDB, which can show the rows themselves.
-func marksInRows(ctx context.Context, s session, after, upTo int64) (marks []mark, err error) {
+func marksInRows(ctx context.Context, s session, page view) (marks []mark, err error) {
 	err = s.scan(ctx, sql.LevelReadUncommitted, func(rows *sql.Rows) error {
 		var e row
 		err := rows.Scan(&e.seq, &e.Topic, &e.Key)
 		marks = append(marks, mark{orderOf(e.Topic, e.Key), int32(e.seq)})
 		return err
-	}, fmt.Sprintf(`SELECT seq, topic, event_key FROM keelwright_outbox WHERE LENGTH(event_key) > 0 AND seq > %d AND seq <= %d`, after, upTo))
+	}, fmt.Sprintf(`SELECT seq, topic, event_key FROM keelwright_outbox WHERE LENGTH(event_key) > 0 AND seq > %d AND seq <= %d%s`,
+		page.after, page.top, page.filter))
 	return marks, err
 }
 

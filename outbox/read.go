@@ -23,13 +23,12 @@ type reader struct {
 }
 
 // read returns the first events that choose takes, of those that follow no undecided one, and whether there may be more. It goes
-// past any number of others, unless the caller has better things to do. It starts from the beginning every time. Transactions
-// commit in another order than they take their numbers in, so a cursor would skip events. See order.go for the order of the reads.
-func (r *reader) read(ctx context.Context, s session, choose func(*row) bool, interrupted func() bool) (batch []*row, more bool, err error) {
-	top, err := s.number(ctx, `SELECT MAX(seq) FROM keelwright_outbox`)
+// past any number of others, unless the caller has better things to do. See order.go for the order of the reads.
+// The function interrupted comes between two pages, and may narrow the view.
+func (r *reader) read(ctx context.Context, s session, v *view, choose func(*row) bool, interrupted func() bool) (batch []*row, more bool, err error) {
 	limit, waiting := cmp.Or(r.limit, batchSize), undecided{orders: map[order]bool{}}
-	for after := int64(0); err == nil && after < top && len(batch) < limit && (after == 0 || !interrupted()); {
-		after, err = s.page(ctx, after, top, &waiting, func(e *row) {
+	for after := v.after; err == nil && after < v.top && len(batch) < limit && (after == v.after || !interrupted()); {
+		after, err = s.page(ctx, view{after, v.top, v.filter}, &waiting, func(e *row) {
 			if len(batch) < limit && choose(e) {
 				batch = append(batch, e)
 			}
@@ -66,15 +65,17 @@ func (r *reader) read(ctx context.Context, s session, choose func(*row) bool, in
 }
 
 // page shows the next events that follow no undecided one, without their payloads. It returns the number that it has reached.
-func (s session) page(ctx context.Context, after, top int64, waiting *undecided, show func(*row)) (upTo int64, err error) {
+func (s session) page(ctx context.Context, rest view, waiting *undecided, show func(*row)) (upTo int64, err error) {
+	after, top := rest.after, rest.top
 	if upTo = top; top-after > pageSize {
-		last, err := s.number(ctx, fmt.Sprintf(`SELECT seq FROM keelwright_outbox WHERE seq > %d ORDER BY seq LIMIT 1 OFFSET %d`, after, pageSize-1))
+		last, err := s.number(ctx, fmt.Sprintf(`SELECT seq FROM keelwright_outbox WHERE seq > %d%s ORDER BY seq LIMIT 1 OFFSET %d`,
+			after, rest.filter, pageSize-1))
 		if err != nil {
 			return 0, err
 		}
 		upTo = min(cmp.Or(last, top), top)
 	}
-	marks, err := s.marks(ctx, s, after, upTo)
+	marks, err := s.marks(ctx, s, view{after, upTo, rest.filter})
 	if err != nil {
 		return 0, err
 	}
@@ -88,7 +89,7 @@ func (s session) page(ctx context.Context, after, top int64, waiting *undecided,
 			show(e)
 		}
 		return nil
-	}, fmt.Sprintf(`SELECT seq, id, topic, event_key FROM keelwright_outbox WHERE seq > %d AND seq <= %d ORDER BY seq`, after, upTo))
+	}, fmt.Sprintf(`SELECT seq, id, topic, event_key FROM keelwright_outbox WHERE seq > %d AND seq <= %d%s ORDER BY seq`, after, upTo, rest.filter))
 }
 
 // forget deletes what was sent. It names the ids too, since a database that has failed over may

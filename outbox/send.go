@@ -21,10 +21,11 @@ type sender struct {
 	anySent  atomic.Bool // by those
 	progress progress
 
-	busy, failed map[line]bool
-	loads        map[lane]load
-	total        load
-	retryAt      time.Time
+	busy    map[line]bool
+	failed  map[line][2]string // the topic and the key of each
+	loads   map[lane]load
+	total   load
+	retryAt time.Time
 }
 
 // A queue is some events of one line that are being sent.
@@ -48,7 +49,7 @@ func (l load) isBelow(batches int) bool {
 
 func newSender(publish Publisher) *sender {
 	return &sender{publish: publish, finished: make(chan *queue, (maxBatches+2)*batchSize),
-		busy: map[line]bool{}, failed: map[line]bool{}, loads: map[lane]load{}}
+		busy: map[line]bool{}, failed: map[line][2]string{}, loads: map[lane]load{}}
 }
 
 // chooser returns a function that is shown events in order, and picks a batch of those after some number.
@@ -56,7 +57,7 @@ func newSender(publish Publisher) *sender {
 func (s *sender) chooser(isRetry bool, after int64) func(*row) bool {
 	closed, taken := map[line]bool{}, map[string]int{}
 	return func(e *row) bool {
-		if closed[e.line] || s.busy[e.line] || s.failed[e.line] != isRetry {
+		if _, failed := s.failed[e.line]; closed[e.line] || s.busy[e.line] || failed != isRetry {
 			return false
 		}
 		l := s.loads[lane{e.Topic, isRetry}]
@@ -131,7 +132,7 @@ func (s *sender) collect(ctx context.Context) (sent []*row) {
 			if len(s.failed) == 0 {
 				s.retryAt = time.Now().Add(retryPause)
 			}
-			s.failed[line], failure = true, q.err
+			s.failed[line], failure = [2]string{q.topic, q.rows[0].Key}, q.err
 		} else if q.isRetry { // the others may now succeed too
 			delete(s.failed, line)
 			s.retryAt = time.Time{}

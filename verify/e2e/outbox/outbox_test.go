@@ -36,6 +36,7 @@ func TestOutbox(t *testing.T) {
 				"undecided":         anUndecidedEventHoldsBackOnlyItsKey,
 				"bulk":              aTransactionMayAddManyEvents,
 				"stuck":             stuckEventsHoldUpNoOtherKey,
+				"backlog":           aLateEventKeepsItsPlaceBehindABacklog,
 				"refused":           aRefusedEventIsTriedAboutOnceASecond,
 				"clock":             aLeaseEndsThoughTheClockHasGoneBack,
 				"bad_events":        badEventsAreRefused,
