@@ -32,6 +32,9 @@ func (s *Store) plan(ctx context.Context, req keelwright.Request) *op {
 }
 
 func (s *Store) handle(ctx context.Context, req keelwright.Request) (*Hold, error) {
+	if s.program.refusal != nil {
+		return nil, s.program.refusal
+	}
 	hold := newHold(s.program, req.Service)
 	if err := s.handler(ctx, hold, req); err != nil {
 		return nil, err
