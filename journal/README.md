@@ -120,6 +120,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [a-slow-service](a-slow-service.md): Keys wait for a slow vote, and work outwaits the rows that slow steps hold.
 - [leaving-out-an-absent-member](leaving-out-an-absent-member.md): An odd group's new series do without a member that is away, so a dead service keeps no other's locks.
 - [containment](containment.md): Slow services are asked first, and excess work is shed at the client. Partly superseded.
+- [outbox-cursor](outbox-cursor.md): A pass begins after the numbers that no transaction can still commit.
 - [overload](overload.md): One rule replaced nine limits.
 - [saturated-hosts](saturated-hosts.md): The services of one process share a limit, since they share a queue.
 - [a-window-at-the-store](a-window-at-the-store.md): A process gives its store no more than it can finish in time.
@@ -201,6 +202,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [widening-a-counter](widening-a-counter.md): How an abort knows that a change of type left its count alone.
 - [claimed-rows](claimed-rows.md): How others are kept from changing a claimed row, or referring to it.
 - [postgres-thin-path](postgres-thin-path.md): Plain parts skip three guards, and the session's own counts catch a migration.
+- [postgres-background](postgres-background.md): Where a joined part's time goes, and the small savings that keep every guard.
 - [postgres-through-a-pooler](postgres-through-a-pooler.md): Each transaction makes its own settings, and shows which server it is on.
 - [postgres-tickets](postgres-tickets.md): A ticket goes with its work's opening, and keeps its flush.
 - [postgres-isolation](postgres-isolation.md): REPEATABLE READ and SERIALIZABLE in joined work.

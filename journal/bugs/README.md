@@ -926,6 +926,8 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [report-2](report-2-the-binary-log-has-aborted-parts.md) | Readers of MariaDB's and MySQL's binary log see aborted parts | a limit |
 | [report-3](report-3-a-new-password-left-a-part-locked.md) | After a change of the password, a committed part kept its locks | fixed |
 | [report-4](report-4-an-upgraded-server-left-a-part-locked.md) | After an upgrade of its server, a service could not finish its parts | fixed |
+| [report-7](report-7-the-relay-slowed-beside-an-old-snapshot.md) | Beside an old snapshot, the relay slowed with every event | fixed |
+| [report-8](report-8-stuck-events-delayed-the-others.md) | A backlog of stuck events delayed every other topic | fixed |
 | [report-5](report-5-an-idle-service-kept-its-database-busy.md) | An idle service kept its database busy | open |
 | [review-1](review-1-a-broker-dropped-an-acknowledged-event.md) | A broker dropped an event that it had acknowledged | fixed |
 | [review-2](review-2-a-standby-on-an-old-timeline.md) | A standby on an old timeline passed for a copy | fixed |

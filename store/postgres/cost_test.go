@@ -45,6 +45,14 @@ func joinTwoStatements(ctx context.Context, via execer, key string) error {
 	return errors.Join(insertErr, updateErr)
 }
 
+func joinInOneTransaction(ctx context.Context, db *sql.DB, key string) error {
+	tx, err := db.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
+}
+
 func twoSteps(ctx context.Context, _ *sql.DB, key string) error {
 	_, insertErr := keelwright.Step(ctx, "yard", []byte("i"+key))
 	_, updateErr := keelwright.Step(ctx, "yard", []byte("u"+key))
@@ -64,13 +72,9 @@ var ways = []struct {
 	{name: "a handler that queues", payload: "q", limit: sqltest.Cost{Statements: 9, RoundTrips: 3, Flushes: 2}},
 	{name: "steps", limit: sqltest.Cost{Statements: 9, RoundTrips: 4, Flushes: 2}, run: twoSteps},
 	{name: "steps at a store that also takes joined calls", limit: sqltest.Cost{Statements: 11, RoundTrips: 5, Flushes: 2}, run: twoSteps},
-	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 12, RoundTrips: 5, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
-		tx, err := db.BeginTx(ctx, nil)
-		if err != nil {
-			return err
-		}
-		return errors.Join(joinTwoStatements(ctx, tx, key), tx.Commit())
-	}},
+	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 12, RoundTrips: 5, Flushes: 2}, run: joinInOneTransaction},
+	{name: "a handler through PgBouncer", probes: 3, payload: "b", limit: sqltest.Cost{Statements: 16, RoundTrips: 5, Flushes: 2}},
+	{name: "joined through PgBouncer", probes: 3, limit: sqltest.Cost{Statements: 21, RoundTrips: 5, Flushes: 2}, run: joinInOneTransaction},
 	{name: "joined as separate statements", probes: 5, limit: sqltest.Cost{Statements: 17, RoundTrips: 7, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},
@@ -109,7 +113,11 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 	t.Parallel()
 	for _, way := range ways {
 		t.Run(way.name, func(t *testing.T) {
-			outside, began := dialect.Apart(t, "autovacuum=off").Database(t), time.Now()
+			dialect := dialect.Apart(t, "autovacuum=off")
+			if strings.Contains(way.name, "PgBouncer") {
+				dialect = dialect.ThroughPgBouncer(t)
+			}
+			outside, began := dialect.Database(t), time.Now()
 			scans, parts := outside.Number(catalogScans), int64(0)
 			outside.Cost(func(t *testing.T, dsn string) func(int) {
 				cluster, store := keelwrighttest.New(t), open(t, dsn, twoStatements)
