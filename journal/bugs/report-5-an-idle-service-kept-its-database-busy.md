@@ -10,6 +10,6 @@
 
 **What is left.** The store's own statements. They find a dead replica's parts and a silent server within the five seconds that are promised, and an idle replica cannot know that the others are idle too.
 
-**Test.** `TestAnIdleRelayPollsTwiceASecondUntilAnEventIsAdded` counts polls. The statements were not counted again.
+**Test.** `TestAnIdleRelayPollsTwiceASecondUntilAnEventIsAdded` counts polls. Through a proxy, an idle PostgreSQL store with no relay was counted at 18 statements a second, over 20 s.
 
 **Cost.** After a quiet minute, the first event that another process adds may wait half a second.
