@@ -1,6 +1,6 @@
 # report-4. After an upgrade of its server, a service could not finish its parts
 
-**Fixed** in MariaDB and MySQL. PostgreSQL's `pg_upgrade` carries no prepared transaction to a new version.
+**Fixed.** PostgreSQL's `pg_upgrade` carries no prepared transaction to a new version. It does carry reservations, so that store now opens on an untested version if it holds any, and only finishes them (`TestAnUntestedVersionGetsNoNewWorkAndItsPartsAreFinished`).
 
 **How it showed.** MySQL was upgraded from 8.4 to 9.6 under a running service, which went on voting. Its next process refused to open, and a committed part kept its locks.
 
