@@ -55,7 +55,8 @@ func (c *code) checkPooled(sql string, args []any) error {
 		}
 	}
 	switch {
-	case slices.ContainsFunc(args, rewritesUnseen), strings.Contains(sql, `\'`) && strings.Contains(sql, ";"):
+	case slices.ContainsFunc(args, rewritesUnseen),
+		strings.Contains(sql, `\'`) && strings.Contains(strings.TrimRight(sql, "; \t\r\n"), ";"):
 		return needsSession("SQL whose commands it cannot tell apart", "pass values as arguments, and use no QueryRewriter")
 	case slices.ContainsFunc(args, func(arg any) bool { return arg == pgx.QueryExecModeCacheStatement }):
 		return needsSession("a statement that is prepared by name", "leave out the mode")

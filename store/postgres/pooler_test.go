@@ -72,7 +72,8 @@ func TestWhatNeedsASessionIsRefusedThroughAPoolerAndLeavesNothingThere(t *testin
 		_, err := tx.Exec(ctx, `INSERT INTO counts VALUES (gen_random_uuid(), 1)`)
 		return err
 	})
-	controls := []string{`SET LOCAL work_mem = '1MB'`, `SELECT pg_advisory_xact_lock(1)`, `SELECT 'pg_advisory_lock; LISTEN'`}
+	controls := []string{`SET LOCAL work_mem = '1MB'`, `SELECT pg_advisory_xact_lock(1)`, `SELECT 'pg_advisory_lock; LISTEN'`,
+		`SELECT 'a' LIKE 'a' ESCAPE '\';`}
 	for i, statement := range append(controls,
 		`SET work_mem = '1MB'`, `SELECT set_config('work_mem', '1MB', false)`, `SELECT sign_in()`, `RESET ALL`, `LISTEN sales`,
 		`SELECT pg_advisory_lock(1)`, `PREPARE one AS SELECT 1`, `DECLARE c CURSOR WITH HOLD FOR SELECT 1`,
