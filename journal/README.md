@@ -149,6 +149,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [a-shorter-path](a-shorter-path.md): Fewer allocations, maps and pages for each part, and why that does not halve its cost.
 - [a-services-short-path](a-services-short-path.md): Prepares and their sync back to back, through the one participant; cheaper steps and epochs.
 - [a-warm-start](a-warm-start.md): What a cold pointer costs, and fetching a service's busiest memory all at once.
+- [a-wake-ups-cost](a-wake-ups-cost.md): One batch counted line by line, five savings that shrank at full size, and trials in steps.
 - [the-slowest-bookings](the-slowest-bookings.md): Which bookings make the p99, and what shortens their wait.
 - [stalls](stalls.md): The tail comes from the coordinator's state machine and its collections, on a machine with no CPU to spare.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.

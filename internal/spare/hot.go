@@ -7,7 +7,7 @@ import (
 
 // A service that has slept for a few milliseconds finds its caches and its address translations gone. On a virtual
 // machine each pointer that it then follows takes about 500 ns, one after another. Asked for side by side, the same
-// lines take 70 each. journal/a-warm-start.md has the measurements.
+// lines take 70 each. journal/a-warm-start.md and journal/a-wake-ups-cost.md have the measurements.
 
 const (
 	lineBytes = 64
