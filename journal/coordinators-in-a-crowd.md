@@ -29,5 +29,26 @@ It also waits while it is getting through many recoveries, and never for more th
 
 A client whose callers wait no longer yields to services in the handshakes, since P4 covers them too.
 
+These are alternating runs of a small copy of `fleet`, with 600 services and 100 clients at 2,500 a second, on four cores of a busy machine. Only this rule differs. An acceptor returns at 4 s, and all of them at 14.
+
+| | without | with |
+| --- | --- | --- |
+| fewest commits in a second after the restart | 2,212, 1,723, 606 | 2,194, 2,041, 2,077 |
+| bookings that failed in the restart | 0, 44, 4,683 | 0, 0, 0 |
+| settling after the blackout, s | 4.3, 5.8, 5.7 | 2.9, 3.5, 3.1 |
+| violations of P4 | 0, 96, 1 | 0, 0, 0 |
+| bookings that failed in all | 8,679, 16,844, 15,464 | 12,495, 12,883, 12,436 |
+
+**The dip is 11 to 18%, against a target of 10.** Seconds with no fault vary by nearly as much there.
+
 With 16,000 service processes, 4,000 clients and 41,700 bookings a second in `verify/fleet`, **a blackout settled 2.9 s after the power returned,** where a sketch without this took 7.8. So the relay on each host was not built.
 The state machines' time was not charged. The services were back after 4.6 s, and new work was taken after about 6. **That is the price:** such a group refuses work for some seconds in which it might have committed a little. Its first seconds back were slow too, with a p99 of 1.6 s.
+The group took 6.2 s to catch up, and one of 7,500 processes on four cores took 10.1.
+
+## Two ways to admit less, which lost
+
+In a crowd, each client and service has only a transaction or two in flight, so their limits never fill, and a coordinator's limit times only the members' part. So an overloaded fleet has a second's worth of work under way when the power goes.
+We tried timing the coordinator's limit by the votes too (`da1cae0f`), and letting a swamped client's window close to two (`0cec2574`). The first alone changed nothing that we could see in `verify/fleet`.
+Both together, in one pair of runs of the small copy at 5,500 a second, committed 2,500 a second against 3,200, and settled in 6.3 s against 5.5. The design that moves new work is `da44d286`.
+
+Counts of the messages in such a blackout show what is left. About 3,000 transactions took 50,000 inquiries, which is over three for each part, and the services asked about their outcomes 15,000 times a second while the sessions returned.

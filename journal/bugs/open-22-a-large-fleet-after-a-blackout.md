@@ -9,7 +9,10 @@
 **Partial fix.** A busy acceptor takes the handshakes of services that hold parts before those of services that hold none (`rankIdle`, in `transport/crowd.go`). In virtual time, with sessions that take six seconds to return,
 the longest lock fell from 7.5 to 4.0 s, the outage of 2 s included. Services that hold nothing return a little later.
 
+A restarted acceptor also [takes no new work](../coordinators-in-a-crowd.md) until its services are back, and clients whose callers wait no longer yield. A small copy of the scenario then settled in 2.9 to 3.5 s, where it took 4.3 to 5.8, and 20,000 processes in virtual time did in 2.9.
+At 1.7 times the rate that the small copy can carry, it still takes 5.5 s.
+
 **Tried.** An eighth of the scenario on four cores of a busy machine still broke P4, with a rough version of that change and without it, and with and without [the window](../a-window-at-the-store.md). Of nine runs one passed, and the others took 6 to 28 s to settle.
 Seven had collapsed before any fault, so they cannot tell the versions apart. The two slowest led to [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md).
 
-**Test.** `TestAFleetThatIsSlowToReconnectSettlesInTime` (`verify/fleet`). Its marked case is the callers, who still wait for 6.3 s. Services cost nothing there, so only `scenarios/fleet.toml` shows a saturated machine.
+**Test.** `TestAFleetThatIsSlowToReconnectSettlesInTime` (`verify/fleet`). Its marked case is the callers, who may still wait for 5.8 s, for a service that holds nothing. Services cost nothing there, so only `scenarios/fleet.toml` shows a saturated machine.
