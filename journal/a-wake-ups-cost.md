@@ -46,6 +46,9 @@ Two or three builds ran at once on the same four cores of a busy machine, with 1
 
 With the hold free, one run each showed −7% at a light load, −5% over TCP, −5% in steps, and no change with payloads of 16 KiB or with two busy processes.
 
+**The second change at first lost on a real disk.** A write that outlasted its hold of 1 ms had no signal, and had to block a thread. On a busy disk that cost services 5 and 14% more than before any change.
+After such a write the next 256 now have a signal, and the same runs gave −2 and −5%. The modelled disk is never late, and had hidden it.
+
 ### At full size
 
 These ran in turn for 6 s, on 32 cores that ran nothing else. The new build also had the acceptors' [runs](runs.md).
