@@ -29,6 +29,8 @@ Only the last was built.
 
 **A wrong guess.** We first gave the application's pool no check of its settings, since a plain statement has no session to leave one in. But PgBouncer keeps the time zone and a few others for each client, so a joined statement would have lost those in silence. The shared cases found it.
 
+To run the store's other tests through a pooler found two more mistakes. The entry read `pg_database`, so a held part kept a lock on that. And the driver described an inspection's statements within its transaction, which locked the register out of order. Either could have kept a part waiting behind `VACUUM FULL`.
+
 **What is left.** A deferred trigger that changes the role as a part is prepared leaves one that only a direct replica can finish. A pool that is full of waiters delays outcomes until the watcher's backstop cancels them. Shards and the agent's loans still need sessions.
 
 **Tests.** The conformance suite, the shared cases for work and joined statements, and three tests of failovers run through a pooler that hands out its sessions in turn (`store/postgres/pooler_test.go`).

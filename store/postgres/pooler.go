@@ -33,8 +33,9 @@ const (
 	// entryKey is a key in a connection's custom data. Only one that leads through a pooler has it.
 	entryKey = "keelwright: entry"
 
+	// The path of pg_class has the database's id. To read pg_database would leave a held part with a lock on that.
 	thisServer = `pg_catalog.concat(extract(epoch FROM pg_catalog.pg_postmaster_start_time()), ' ',
-		(SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()))`
+		pg_catalog.pg_relation_filepath(1259))`
 	foundOtherServer = "the pooler now leads to another server, or its server has restarted"
 
 	// leaveWaitsToWatcher ends an opening, and gives no row.
@@ -175,6 +176,18 @@ func (p ownPool) AcquireFunc(ctx context.Context, use func(*pgxpool.Conn) error)
 		}
 		return confirmed(conn.Conn(), err)
 	})
+}
+
+// sendBatch lets no later statement take its locks before the first has run. Through a pooler the driver describes them
+// within the transaction, which would keep those locks while the first waited for maintenance; see [Store.inspect].
+func sendBatch(ctx context.Context, conn *pgx.Conn, b *pgx.Batch) error {
+	if isThroughPooler(conn) && b.Len() > 1 {
+		if err := conn.SendBatch(ctx, &pgx.Batch{QueuedQueries: b.QueuedQueries[:1]}).Close(); err != nil {
+			return err
+		}
+		b = &pgx.Batch{QueuedQueries: b.QueuedQueries[1:]}
+	}
+	return conn.SendBatch(ctx, b).Close()
 }
 
 func (p ownPool) Exec(ctx context.Context, sql string, args ...any) (tag pgconn.CommandTag, _ error) {

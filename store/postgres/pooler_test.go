@@ -45,6 +45,12 @@ func TestAHandlerCannotKeepAChangeThroughPgBouncer(t *testing.T) {
 	})
 }
 
+func TestMaintenanceStopsNoPartThroughPgBouncer(t *testing.T) {
+	dialect := bouncing(t)
+	aHeldPartKeepsNoLockOnTheCatalog(t, dialect)
+	aPartIsRecoveredWhileTheRegisterIsMaintainedToo(t, dialect)
+}
+
 // poolerOfOne returns the connection string of a pooler that gives all its clients the same, and one of those clients.
 func poolerOfOne(t *testing.T, db *sqltest.Database) (dsn string, neighbour *pgx.Conn) {
 	config, err := pgx.ParseConfig(db.DSN)

@@ -77,6 +77,10 @@ func TestAPartIsFinishedWhileOthersWaitForMaintenanceToo(t *testing.T) {
 
 // The inspection that waits is the first on its connection, or a later one, whose statements are prepared already.
 func TestAPartIsRecoveredWhileTheRegisterIsMaintainedToo(t *testing.T) {
+	aPartIsRecoveredWhileTheRegisterIsMaintainedToo(t, &dialect)
+}
+
+func aPartIsRecoveredWhileTheRegisterIsMaintainedToo(t *testing.T, dialect *sqltest.Dialect) {
 	for _, statement := range []string{"VACUUM FULL keelwright_fence", "VACUUM FULL keelwright_floor", "REINDEX TABLE keelwright_floor"} {
 		for _, used := range []bool{false, true} {
 			t.Run(fmt.Sprint(statement, ", used ", used), func(t *testing.T) {
@@ -152,6 +156,10 @@ func TestAPartIsRecoveredWhileMaintenanceWaitsForIt(t *testing.T) {
 // VACUUM FULL of a whole database would wait for such a lock. No new connection can be made while it waits for pg_proc or
 // pg_class, so no successor could finish the part. The first work reads all of the catalog, and the second only a summary.
 func TestAHeldPartKeepsNoLockOnTheCatalog(t *testing.T) {
+	aHeldPartKeepsNoLockOnTheCatalog(t, &dialect)
+}
+
+func aHeldPartKeepsNoLockOnTheCatalog(t *testing.T, dialect *sqltest.Dialect) {
 	db, ctx := dialect.Database(t), t.Context()
 	db.Do(`CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`,
 		`CREATE CONSTRAINT TRIGGER pass AFTER INSERT ON counts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pass()`)
