@@ -6,7 +6,7 @@ The coordinator took 120 µs and 26 allocations a booking, where a bare model of
 one state machine, and planned *lanes*: small state machines that collect votes on the link's threads.
 
 **Lanes are not in the product, and the targets are missed.** No run here shows a p99 of 10 ms, 250,000 commits a second
-in `BenchmarkTopRate`, or 150,000 in `peak`. Three smaller changes were kept.
+in `BenchmarkTopRate`, or 150,000 in `peak`. Three smaller changes were kept. [Runs](runs.md) came later.
 
 ## Where it waits
 

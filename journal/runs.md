@@ -40,16 +40,54 @@ The fields that every transaction reads come first in their structs, and an epoc
 
 ## Each change by itself
 
-Two runs of one build differ by more than these changes do, so they took turns within one run, and the state machine's thread timed itself. The figures are its CPU for each commit, at each of three members.
-This is `BenchmarkTopRate` on four cores of a busy machine, over two spells of 4 s. The flat table and the order of the fields are in every column.
+Two runs of one build differ by more than these changes do, so they took turns within one run, for 0.1 s at a time (`c78730fe`). The figures are CPU for each commit, in µs, over four spells of 6 s.
+The flat table and the order of the fields are in every column, and were not timed by themselves. `BenchmarkTopRate` ran on four cores of a busy machine, and `harborline` on 32 that ran nothing else.
 
-| | neither | fetching ahead | runs | both |
+| | neither | runs | and fetching ahead | and in the shards too |
 | --- | --: | --: | --: | --: |
-| the first spell, µs | 9.0 to 9.4 | 6.3 to 6.5 | 5.5 to 6.2 | 5.5 to 5.9 |
-| the second, µs | 7.0 | 6.9 to 7.0 | 5.5 to 5.8 | 4.4 to 4.7 |
+| a member's state machine in `BenchmarkTopRate` | 7.4 to 8.5 | 5.9 to 6.8 | 5.0 to 5.6 | 5.1 to 6.4 |
+| the coordinator's in `harborline` | 20.3 to 20.5 | 18.9 to 19.2 | 18.7 to 19.3 | 18.8 to 19.2 |
+| the whole coordinator | 167 to 172 | 166 to 168 | 168 to 169 | 164 to 169 |
+| a follower's state machine | 5.7 to 6.0 | 4.2 to 4.4 | 4.4 to 5.0 | 4.4 to 4.8 |
+| the whole follower | 26 to 27 | 24 to 26 | 24 to 26 | 24 to 25 |
 
-A booking of that benchmark allocates 23 times and 8.6 KB, where it had 35 and 10.0.
-With 120 service processes at 3,000 a second a turn has one or two bookings, and fetching ahead gained nothing that we could see.
+**Both raise the top rate, and the main job hardly notices either.** Runs save it about 6 µs of 800. The last column had the link's shards fetch their sessions, keys and queues in the same way. It gained 1% at most, and was left out.
+
+These ran in turn with `6240f1a8`, on 32 cores. The host took 2% of the CPU in the first run of `harborline`, and under 1% in the rest. The later build has the shards' fetching, and other changes to the services and clients.
+
+| | `6240f1a8` | `c78730fe` | target |
+| --- | --- | --- | --: |
+| `BenchmarkTopRate`, thousands a second | 125, 147, 146 | 176, 183, 178 | 250 |
+| its allocations a booking | 35 | 23 | |
+| its garbage a booking, KB | 11.3 | 8.5 | |
+| `harborline` for 5 s: p50, ms | 16.9, 8.9, 9.0 | 8.2, 8.1, 8.3 | |
+| p99, ms | 365, 17.2, 15.6 | 16.7, 14.2, 13.2 | 10 |
+| acceptors' CPU a booking, µs | 205, 226, 216 | 212, 215, 215 | |
+| with six acceptors, once: p99, ms | | 18.6 | 12 |
+
+An earlier set of runs lost 30 to 49% of the CPU to the host, and compares nothing. Its one quiet run was of `peak` at 100,000 a second with runs, which failed 22% in its first seven seconds.
+
+**Wrong guesses.**
+
+- We expected fetching ahead to halve the coordinator's state machine in `harborline`. A shard hands it only a few messages at a time there, so there is probably little to fetch side by side. That was not traced.
+- We took the state machine for the limit of `peak`. In a profile of it at `6240f1a8`, services took 147 µs a transaction, clients 92 and acceptors 67, and every role waited for a core for longer than it ran.
+
+**What stands in the way.** At the top rate the state machine is still 96% busy, with a flat profile. Submissions, votes and answers are over half of it, and only [lanes](lanes.md) would take those off its thread.
+In `harborline`, 56 of the coordinator's µs are in `sendmmsg`, and 26 of those wake a service. Its shards take 53 more outside the kernel, on no line more than 2.4.
+
+## When the coordinator dies
+
+The sole coordinator of `harborline` lost its power once, and did not return. No booking failed, and that second's p99 was **64 ms,** against a target of 50. So the 123 to 366 ms of `machine-dies` probably belong to its return, or to the other faults.
+
+| begun this long after the death, ms | median wait, ms | p99, ms | what was happening |
+| --- | --: | --: | --- |
+| 0 to 20 | 47 to 56 | 79 to 86 | The clients have yet to suspect it. |
+| 20 to 40 | 44 to 51 | 73 to 76 | They have all turned to the next member, which asks for the votes again. |
+| 40 to 100 | 31 to 52 | 48 to 73 | It answers about as fast as new bookings come. |
+| 100 to 130 | 17 | 31 | The backlog clears. |
+| 130 and later | 9 to 11 | 12 to 18 | |
+
+Detection is a third of the wait. The rest is a backlog of about 1,200 bookings, on a machine with a quarter of its CPU to spare. Nothing was changed.
 
 ## An acceptance cannot stand in for a listing
 
@@ -64,6 +102,8 @@ With 120 service processes at 3,000 a second a turn has one or two bookings, and
 
 The cause is Paxos's own: **one acceptance is enough to commit later,** since a recovery cannot tell it from what is left of a quorum. So half of the group must know of a part before the first acceptance, and that takes an earlier exchange.
 The last variant was not built. It does nothing for six members, which production is told to run, or for the direct path, where every member accepts by itself.
+
+To have [the coordinator list](the-coordinator-lists.md) each part after its vote, as it does for SQL stores, was tried again at full size, once. `harborline` then had a p50 of 13.8 ms and a p99 of 31, against 8.1 and 14, and acceptors took 234 µs against 215.
 
 What remains is to list at admission, during the prepare. With runs that should take about one more run a commit, and no wait. It still needs [the second kind of entry](the-coordinator-lists.md#the-options), which no mark may cover and every checkpoint, closing and retirement must carry.
 And on long links the services would show their own parts, which [broke P4](bugs/open-13-a-lost-part-that-one-acceptor-knows.md). It was not built, and **open-13 stays open.**

@@ -10,7 +10,7 @@ import (
 // Nearly all of a busy coordinator's time goes to cache misses, and each message has a chain of them: from its epoch
 // to its coordination, and from there to a service, a session and an account. So its owner may show it the next few
 // messages first. It then follows all their chains side by side, one link at a time. That changes nothing but the
-// cache. journal/runs.md has the measurements.
+// cache, and gains only where batches are long. journal/runs.md has the measurements.
 
 // Ahead is about how many messages to show at once.
 const Ahead = 24
