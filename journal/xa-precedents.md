@@ -79,4 +79,7 @@ With a precedent, a handler's part of two statements takes 12 statements and 5 r
 
 ## `binlog_order_commits`
 
-With its default, one thread commits each group in turn, and a prototype's server stopped at about 2,200 XA transactions a second. Every MySQL of the tests now has it off, including those that crash and fail over, so the guide recommends that.
+With its default, one thread commits each group in turn, and a prototype's server stopped at about 2,200 XA transactions a second. The store's tests now have it off, including those that crash and fail over, so the guide recommends that. The audit keeps the default, so both are tested.
+
+We also ran four of the audit's scenarios once with it off, at 200 transactions a second. None had a wrong answer. `mysql-crashes` and `mysql-joined-locks` passed. `mysql-replicas` had two late answers, and `mysql-failover` refused work as busy, while two scenarios shared four cores and the servers' threads queued for them for 6 to 16 s a second.
+With the same seeds and the four cores to itself, each passed, both before and after these changes.
