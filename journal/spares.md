@@ -51,8 +51,13 @@ A waiting spare has no session. It posts an offer to each member twice a second,
 | --- | --: | --: | --: | --: | --: | --: |
 | a new series at each change of the layout | 3,000 | 2.85 | 4.5 | 5.5 | 0 | 0 |
 | the same, for the first 48 s | 1,000 | 2.26 | 2.8 | 3.5 | 0 | 0 |
+| a new series only once the spare is there (`eab38fcd`) | 3,000 | 2.87 | 5.8 | 4.6 | 0 | 0 |
+| the same, for the first 48 s | 2,000 | 2.81 | 3.8 | 3.6 | 0 | 0 |
 
-The seat was given within 0.3 s of when it was due. The rest is the spare's next offer, a second for the transactions under way, and the closing of the earlier series.
+At 3,000 a second three cores are full, and the p99 is over 300 ms. So the target of 5 s is missed there by up to 0.8 s, and met at the lower rates. We expect it to be met with more cores, but have not run that.
+Halving the number of series showed no gain above the noise.
+
+The seat was given within 0.4 s of when it was due. The rest is the spare's next offer, a second for the transactions under way, and the closing of the earlier series.
 Without an offer, the ordinary booking runs no new code. Each round of maintenance looks at six seats.
 
 ## What the simulator found
@@ -60,12 +65,26 @@ Without an offer, the ordinary booking runs no new code. Each round of maintenan
 Its seeds from 40,000,000,000 wait only 0.2 to 2 s, so most long faults cost a seat, and nearly every suspicion is false.
 
 - **A leader told of a change before it had saved it** (seed 40000001271). A power cut then left only the spare knowing, and with two more members down nobody could finish the change. It now saves it first. If the leader and another member stay down in that state, the old machine still serves.
-- **A late prepare can need an operator,** in about one seed of 400. Three of the first four had given no seat at all. A link was cut for longer than the retention, which is at most 4 s there, and the prepare came after the list of an epoch from before a majority's restart had been dropped. The runbook has that case. These seeds have longer faults than the others.
+- **An emptied disk could not join a majority of spares** (seeds 40000001950 and 40000002816). That is the third point [below](#what-is-left). The healed majority now keeps one machine that the profiles list.
+- **A late prepare can need an operator** ([core-8201](bugs/core-8201-a-prepare-that-outlasts-the-retention.md)). That is older than spares, and shows here because the faults are longer.
+
+In all, 5,001 seeds ran as the code changed, the last 1,000 at `eab38fcd`. The first 4,001 gave about 7,000 seats. None had a wrong answer or lost an epoch, and 16 failed as above.
+Without the look at the open series, 17 of 200 seeds lose epochs, and 27 fail if half of the group suffices. A leader that ignores phase 1 passes those 200, since rival changes are rare, so only the model and a scripted test catch that.
+
+## Putting disks on record, which was not built
+
+The design also had the layout name each seat's disk, so that an opener need not guess that of an absent member. An emptied disk would take the next generation as a spare does. We only argued it, and found three obstacles.
+
+- A change of seat needs a majority of the *others* that have caught up. An emptied disk must be able to return when it is itself needed for the majority, and when every disk is empty, as in a new cluster from the chart. That is a second rule, and it would let two changes into one turn.
+- A disk also stops counting when its archive is lost or it is found to be old. Each of those would need a change on record before the member could vote in any new series, where today that takes no agreement.
+- The disk's id needs a field of its own, and a group beside `3970b333` would still have to guess.
+
+So `onLatestDisk`, `OfCommonestDisk` and `OfOneDisk` stay. An emptied disk that is started with `--spare` asks its group which seat it has, and keeps its generation.
 
 ## What is left
 
 1. **A member that loses its seat stops voting at once.** The design had it vote on in its old series. So for the seconds until those close, a false suspicion costs as much as a true one.
-2. **A disk is still guessed** for an absent member ([open-18](bugs/open-18-a-series-names-a-dead-disk.md)). See below.
-3. **A spare's word is never taken.** An emptied disk that reaches only spares cannot learn the layout, and waits for a machine that its profile lists. So does a new process.
+2. **A disk is still guessed** for an absent member ([open-18](bugs/open-18-a-series-names-a-dead-disk.md)). See above.
+3. **A spare's word is never taken.** An emptied disk that reaches only spares cannot learn the layout, and waits for a machine that its profile lists. So does a new process. `revoke` therefore lists the spares in the folder's profiles.
 4. The simulator uses each spare once. A member that becomes a spare, and the files of a data directory, are tested only with real processes.
 5. The lab's faults do not reach a spare's offers, which use TCP.

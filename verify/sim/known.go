@@ -15,6 +15,7 @@ type knownBug struct {
 func inOddGroups(_ *world, g *group) bool     { return !g.even() }
 func inEvenGroups(_ *world, g *group) bool    { return g.even() }
 func inAnyGroup(*world, *group) bool          { return true }
+func withSpares(w *world, _ *group) bool      { return w.spareAfter > 0 } // whose faults are the longest
 func afterLostWrites(w *world, _ *group) bool { return w.losesWrites || w.losesAZone }
 
 var (
@@ -25,6 +26,7 @@ var (
 	waitsWithAMemberAway   = &knownBug{"check-10", "P4", inOddGroups}
 	waitsAfterRestarts     = &knownBug{"open-28", "P4", inAnyGroup}
 	waitsAtASuccessor      = &knownBug{"core-91", "P4", inAnyGroup}
+	preparedAfterItsList   = &knownBug{"core-8201", "P4", withSpares}
 	splitByALie            = &knownBug{"core-2", "P1 and P2", inOddGroups}
 	changedAfterLostWrites = &knownBug{"core-8", "P1 and P2", afterLostWrites}
 )
@@ -32,7 +34,7 @@ var (
 // knownBugs are the marks in force. A wait is counted under the first that explains it, together with those before it.
 var knownBugs = markSet{
 	waitsForADispute, waitsBehindALostDisk, waitsBesideAnOldDisk, waitsForAnEarlierLoss,
-	waitsWithAMemberAway, waitsAfterRestarts, waitsAtASuccessor, splitByALie, changedAfterLostWrites,
+	waitsWithAMemberAway, waitsAfterRestarts, waitsAtASuccessor, splitByALie, changedAfterLostWrites, preparedAfterItsList,
 }
 
 func (b *knownBug) counter() string { return fmt.Sprintf("KNOWN BUG %s (%s)", b.id, b.rule) }

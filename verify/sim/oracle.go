@@ -34,6 +34,7 @@ type transaction struct {
 	*stepped       // nil unless it has steps or results
 	number     int // among the world's
 	mintedAt   time.Duration
+	preparedAt time.Duration // when a store was last asked to
 	custody    custody
 	hostile    bool               // a hostile peer made it up
 	stuck      string             // a service whose every prepare of it hangs
@@ -366,7 +367,7 @@ func (w *world) onPrepare(part protocol.Part) {
 	if !slices.ContainsFunc(t.Ops, func(op protocol.Op) bool { return op.Service == part.Service }) || t.hostile && t.custody != shared {
 		w.violate("credentials", "%s is asked to prepare %v, which nobody with the right has submitted", part.Service, t.ID)
 	}
-	if t.reached = true; t.custody == refused {
+	if t.reached, t.preparedAt = true, w.now; t.custody == refused {
 		w.violate("refused means nothing happens", "%s is asked to prepare %v", part.Service, t.ID)
 	}
 }

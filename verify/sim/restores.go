@@ -179,7 +179,11 @@ func (w *world) mayLack(s *store, t *transaction) bool {
 func (w *world) onInDoubt(s *store, part protocol.Part) {
 	t := w.byID[part.ID]
 	if !s.mayHaveLost(t) && !slices.Contains(s.services, w.stolen) {
-		w.violate("P4", "%s has kept its word, and needs an operator to release %v", part.Service, part.ID)
+		const stuck = "%s has kept its word, and needs an operator to release %v"
+		if c := w.closing(part.ID.Epoch); len(c.doubtful) == 0 || t.preparedAt < c.savedAt+w.retention {
+			w.violate("P4", stuck, part.Service, part.ID)
+		}
+		w.violateAs(preparedAfterItsList, t, stuck, part.Service, part.ID)
 	}
 	w.count(partsInDoubt)
 	var force func()
