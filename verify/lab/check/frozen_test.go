@@ -34,3 +34,17 @@ func TestALockThatWaitsForAnotherServiceIsFrozen(t *testing.T) {
 		})
 	}
 }
+
+// Half of a group of four is away, as in the control above. But a spare has had the seat of one of those.
+func TestASpareCountsTowardsTheMajorityForWhatBeganAfterItsSeating(t *testing.T) {
+	const late = voted + "; 1.25 c restart; 21.4 s0 learn committed; 21.5 s0 release; 21.4 s1 learn committed; 21.5 s1 release" + applied
+	away := fault("pause", 1.3, 21, "s1", "a0", "a1")
+	for seated, want := range map[history.Time]int{1: 1, away.Start: 0} {
+		run := testRun([]history.Fault{away})
+		run.Processes = append(run.Processes, history.Process{Name: "a3", Role: history.RoleAcceptor}, history.Process{Name: "spare", Role: history.RoleAcceptor, Spare: true})
+		run.Seatings = []history.Seating{{Process: "spare", At: seated}}
+		if verdict, _ := judgeIn(t, run, late); verdict.Frozen != want {
+			t.Errorf("with the spare seated at %d, %d locks are frozen, want %d", seated, verdict.Frozen, want)
+		}
+	}
+}
