@@ -45,6 +45,23 @@ With 16,000 service processes, 4,000 clients and 41,700 bookings a second in `ve
 The state machines' time was not charged. The services were back after 4.6 s, and new work was taken after about 6. **That is the price:** such a group refuses work for some seconds in which it might have committed a little. Its first seconds back were slow too, with a p99 of 1.6 s.
 The group took 6.2 s to catch up, and one of 7,500 processes on four cores took 10.1.
 
+## On 32 cores
+
+These are single runs, in turn, of `b734ee41` and `a8f04898`, on a machine whose host took at most 2.3%. The second has all of the above, [home groups](home-groups.md), and some unrelated changes. `fleet` was cut to 24 s, with the restart at 3 s and the blackout at 14.
+`machine-dies` had 400 service processes and only its first fault.
+
+| | before | after | target |
+| --- | --: | --: | --- |
+| `fleet` at 15,000: bookings that failed before the blackout | 49,985 | 2 | none: **missed** |
+| fewest commits in a second after the acceptor's return | 3,800 | 11,200 | 13,400: **missed** |
+| settling after the blackout, s | 8.9 | 4.0 | 5: met |
+| `fleet` at 30,000: settling after the blackout, s | 12.0 | 10.4 | 5: **missed** |
+| `machine-dies`: fewest commits in a second | 23,200 | 27,900 | 26,700: met |
+| the worst second's p99, ms | 776 | 213 | 50: **missed** |
+
+The two that failed were in the second of the kill. The worst seconds of `machine-dies` are still the three after the return, and the kill itself has a p99 of 64 ms. We did not find how much is the handshakes, and how much the move back to the first acceptor.
+An earlier pair of each, while the host took 12 to 24%, collapsed at both rates of `fleet` with either build, and settled in 9 to 14 s.
+
 ## Two ways to admit less, which lost
 
 In a crowd, each client and service has only a transaction or two in flight, so their limits never fill, and a coordinator's limit times only the members' part. So an overloaded fleet has a second's worth of work under way when the power goes.

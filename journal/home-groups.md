@@ -36,6 +36,8 @@ That was too early for floors, which add about three, and a busy link shares mor
 **That run charges nothing for the state machines. With them charged, the group collapsed at 15,000 a second.** They took about 10 µs a message, on a machine with five times as many busy threads as cores and a heap of 10 GB, so that is far above what a real acceptor takes.
 But it leaves unshown that six machines of eight cores carry 41,700 a second for such a fleet.
 
+On real processes, `scenarios/shown-parts.toml` had 24.1 outer packets a booking, against 23.4 with no part listed. That is 1.03 times, and the target is 1.2. It is one run of 8 s of each, on 32 cores.
+
 ## Where the rest goes
 
 | of the 48.8 | packets |

@@ -10,7 +10,7 @@
 the longest lock fell from 7.5 to 4.0 s, the outage of 2 s included. Services that hold nothing return a little later.
 
 A restarted acceptor also [takes no new work](../coordinators-in-a-crowd.md) until its services are back, and clients whose callers wait no longer yield. A small copy of the scenario then settled in 2.9 to 3.5 s, where it took 4.3 to 5.8, and 20,000 processes in virtual time did in 2.9.
-At 1.7 times the rate that the small copy can carry, it still takes 5.5 s.
+On 32 cores the scenario itself settled in 4.0 s at 15,000 a second. **At its full rate, twice what that machine carries, it still takes 10.4 s.**
 
 **Tried.** An eighth of the scenario on four cores of a busy machine still broke P4, with a rough version of that change and without it, and with and without [the window](../a-window-at-the-store.md). Of nine runs one passed, and the others took 6 to 28 s to settle.
 Seven had collapsed before any fault, so they cannot tell the versions apart. The two slowest led to [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md).
