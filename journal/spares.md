@@ -69,6 +69,7 @@ Its seeds from 40,000,000,000 wait only 0.2 to 2 s, so most long faults cost a s
 - **A late prepare can need an operator** ([core-8201](bugs/core-8201-a-prepare-that-outlasts-the-retention.md)). That is older than spares, and shows here because the faults are longer.
 
 In all, 5,001 seeds ran as the code changed, the last 1,000 at `eab38fcd`. The first 4,001 gave about 7,000 seats. None had a wrong answer or lost an epoch, and 16 failed as above.
+With core-8201 marked, one of 1,000 more failed: in seed 40000005735 the simulator itself held a `Hello` back for over five seconds after the healing. Seeds that hold messages back now keep their short faults, and the 600 from 40000005700 then passed.
 Without the look at the open series, 17 of 200 seeds lose epochs, and 27 fail if half of the group suffices. A leader that ignores phase 1 passes those 200, since rival changes are rare, so only the model and a scripted test catch that.
 
 ## Putting disks on record, which was not built

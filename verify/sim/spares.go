@@ -46,7 +46,9 @@ type seatBallot struct {
 func (p *plan) withSpares(d dice) {
 	p.size, p.groupCount, p.retirements, p.manyWipes = pick(d, 4, 6, 6), 1, 0, false
 	p.spareAfter, p.sparesOnly = d.between(200*ms, 2*time.Second), d.chance(0.5)
-	p.longest = max(p.longest, 3*p.spareAfter)
+	if !p.contentious { // where it also bounds how long a message is held back, which healing does not end
+		p.longest = max(p.longest, 3*p.spareAfter)
+	}
 }
 
 func (w *world) addSpares() {
