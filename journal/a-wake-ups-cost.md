@@ -64,6 +64,27 @@ These ran in turn for 6 s, on 32 cores that ran nothing else. The new build also
 
 **Scaled runs have now overstated a gain twice,** as [the short path's](a-services-short-path.md) did. Do not trust them for anything that concerns caches.
 
+### A better method: variants within one run
+
+At `aa3353c7` each eighth of the services runs a variant of its own, and `scripts/trials/variants` compares their CPU for each sync. With no variants the eighths agreed within 0.5%.
+These are full-size runs of 10 s. The host took 18 and 3.8% of the CPU in the two runs of the upper rows, and 2% in the one run of the rest.
+
+| variant | CPU for a sync | |
+| --- | --: | --- |
+| no prefetch at all | +4.6%, +5.1% | |
+| only the first line of each object | 0.0%, −0.2% | So whole objects gain nothing here. They stay for what they gained on busy cores. |
+| no prefetch of the stack | +0.3%, −0.8% | likewise |
+| no prefetch after the sync | +1.0%, +2.0% | |
+| no watchdog | −0.3%, −1.4% | It is needed, and is cheaper than we thought. |
+| *the heap on huge pages* | −4.8%, −1.3% | not the library's to set |
+| *`GOMAXPROCS=2`* | −6.3%, −3.6% | likewise |
+| *`GOGC=400`* | −3.2% | likewise |
+| every write signals its eventfd | +0.9% | |
+| no checkpoint is put off | −0.5% | So putting them off was taken out again. |
+| a short batch runs the timers twice | −0.1% | So that change was taken out too. |
+| the machine's demand is sampled a fifth as often | −0.4% | |
+| the profile is never read again | −2.7% | **The best lead.** Reading it twice a second wakes two threads. Not built. |
+
 ## What lost
 
 | option | result |
@@ -93,6 +114,9 @@ The host took at most 2% in these runs of 6 s, and `e14432c0` has the switches. 
 | those two, with one follower as the only relay | 0 | 87 | 160 | 13.0 |
 | those two, with the coordinator as the only relay | 3.8 | 266 | | 12.0 |
 | those two, with holds of at most 10 ms, and 3 for every step | 0 | 167 | 369 | 13.3 |
+
+A second set, at `aa3353c7`, had a host that took up to 10%. Its controls failed 21 and 16%, one relay alone 23 and 12%, and one relay with fewer turns and waiting copies 21% and under 0.01%.
+That last combination was the best in both sets, and needs alternating runs on a quiet host.
 
 The controls differ by more than the switches do, so **none was kept.** At the longest hold, services take about 510 µs, and clients and acceptors 215 each. A p99 of 50 ms leaves a step
 about 5 ms, so it needs shorter holds and a third less CPU at once. No function in any role has more than a tenth, but for sending packets.

@@ -277,15 +277,12 @@ func (p *Participant) step(now time.Duration) time.Duration {
 		p.stop(nil)
 	}
 	p.tellTrouble(now)
-	if p.isShortBatch() && p.runner.MayBorrow() { // the turn after the batch runs the protocol's timers, and sends
-		return p.handOver(now)
-	}
 	next := p.node.Step(now)
+	p.host.barCrowding()
+	p.noteTenure()
+	p.noteChecked()
+	p.answerBareGeneration()
 	return min(next, p.handOver(now))
-}
-
-func (p *Participant) isShortBatch() bool {
-	return len(p.jobs) > 0 && len(p.jobs) <= shortBatch && p.cfg.Async == nil && p.pool.IsQuick()
 }
 
 // handOver gives the pool this turn's jobs, and returns when it next needs a turn.
@@ -294,11 +291,7 @@ func (p *Participant) isShortBatch() bool {
 // their sync back to back, and one turn afterwards sends the votes. A larger batch may still be arriving, so its sync
 // waits for a turn.
 func (p *Participant) handOver(now time.Duration) time.Duration {
-	p.host.barCrowding()
-	p.noteTenure()
-	p.noteChecked()
-	p.answerBareGeneration()
-	short := p.isShortBatch()
+	short := len(p.jobs) > 0 && len(p.jobs) <= shortBatch && p.cfg.Async == nil && p.pool.IsQuick()
 	if short && slices.ContainsFunc(p.jobs, func(j *Job) bool { return j.kind == prepareJob }) {
 		p.machine.SyncNow()
 	}

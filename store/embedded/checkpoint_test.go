@@ -127,29 +127,3 @@ func TestTheLogIsSealedSoonAfterTheLastSyncAndNotBefore(t *testing.T) {
 		}
 	})
 }
-
-func TestASmallCheckpointIsPutOffOnlyForAWhileAndOnlyDuringWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		db, err := Open("db", nil, WithFS(vfs.NewMem()))
-		check(t, err)
-		defer db.Close()
-		behind := func() uint64 {
-			db.checkpointer.Lock()
-			defer db.checkpointer.Unlock()
-			return db.log.Last() - db.checkpointer.through
-		}
-		const gap = maintainEvery * 7 / 10
-		var most uint64
-		for range 200 {
-			time.Sleep(gap)
-			check(t, db.Update(t.Context(), "s", add(1)))
-			most = max(most, behind())
-		}
-		if lag := time.Duration(most) * gap; lag <= 2*checkpointEvery || lag > (maxPutOff+2)*checkpointEvery {
-			t.Errorf("the tables were at most %v behind the log", lag)
-		}
-		if time.Sleep(checkpointEvery + 1); behind() > 0 {
-			t.Errorf("the tables of an idle store lack %d records", behind())
-		}
-	})
-}
