@@ -198,7 +198,7 @@ func ClientName(ctx context.Context) string { return scope.ClientName(ctx) }
 // OnPrepare lets a joined handler use its transaction's id, which does not exist until every call has returned. The service
 // calls f just before it votes, with a context that is in the same work, so what f writes commits with the handler's changes.
 // If f returns an error the transaction aborts. It must be quick, and cannot call another service. It is not called for a try
-// that is given up before that.
+// that is given up before that. In a request that carries no transaction, it is called at once with a zero id.
 func OnPrepare(ctx context.Context, f func(ctx context.Context, id ID) error) error {
 	return service.OnPrepare(ctx, f)
 }

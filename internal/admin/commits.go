@@ -53,6 +53,7 @@ type Commit struct {
 	Client     string        `json:"client,omitempty"`
 	Key        []byte        `json:"key,omitempty"`
 	KeyService string        `json:"key_service,omitempty"`
+	Request    []byte        `json:"request,omitempty"` // the digest in the key's record
 }
 
 // EpochsPerRequest keeps a reply of [Commits] within its limit, even if the service has a part in every commit.

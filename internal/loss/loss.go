@@ -34,6 +34,7 @@ type Part struct {
 	Services   []string  `json:"services"` // all of them, with the one that lacks it
 	Key        []byte    `json:"key,omitempty"`
 	KeyService string    `json:"key_service,omitempty"`
+	Request    []byte    `json:"request,omitempty"` // the digest by which the key tells a retry from other work
 	State      State     `json:"state,omitempty"`
 }
 

@@ -5,11 +5,11 @@
 //
 //	record  version(1) begun(uvarint) closed(uvarint) count(uvarint) service(text)... roster... note...
 //	roster  count(1) service(uvarint)...     one for each commit, in the list's order; the count is 0 if it is not known
-//	note    digest(8) client(text) key(text) [service(text)]     for the commits that this acceptor coordinated
+//	note    digest(8) client(text) key(text) [service(text) request(text)]     for the commits that this acceptor coordinated
 //	text    length(uvarint) byte...
 //
 // A time is in milliseconds since 1970, or 0 if it is not known. Version 1, which 4a7b16ec wrote, has only the first.
-// A note names a service if it has a key.
+// A note names a service if it has a key, and has the digest of the key's request, if any. Version 2, of 3075d7d9, lacks that.
 package rosters
 
 import (
@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	version     = 2
+	version     = 3
 	prefixBytes = 8 // of a digest, which is enough within one epoch
 
 	fewNotesBytes, usualNotesBytes = 512, 40 << 10
@@ -36,6 +36,7 @@ type Times struct{ Begun, Closed time.Time }
 type Commit struct {
 	Services                []string // nil if they are not known
 	Client, Key, KeyService string
+	Request                 string
 }
 
 func appendText[T string | []byte](b []byte, text T) []byte {
@@ -43,13 +44,13 @@ func appendText[T string | []byte](b []byte, text T) []byte {
 }
 
 // AppendNote adds a coordinator's note of a commit.
-func AppendNote(notes []byte, d protocol.Digest, client string, key []byte, keyService string) []byte {
+func AppendNote(notes []byte, d protocol.Digest, client string, key []byte, keyService string, request []byte) []byte {
 	if len(notes) >= fewNotesBytes && cap(notes) < usualNotesBytes { // a busy epoch's grow in one step
 		notes = slices.Grow(notes, usualNotesBytes)
 	}
 	notes = appendText(appendText(append(notes, d[:prefixBytes]...), client), key)
 	if len(key) > 0 {
-		notes = appendText(notes, keyService)
+		notes = appendText(appendText(notes, keyService), request)
 	}
 	return notes
 }
@@ -79,7 +80,7 @@ var ErrUnreadable = errors.New("the record of an epoch's rosters cannot be read"
 func Decode(b []byte, committed []protocol.Digest) (at Times, commits []Commit, err error) {
 	r := reader{rest: b}
 	written := r.take(1)[0]
-	r.require(written == 1 || written == version)
+	r.require(written >= 1 && written <= version)
 	if at.Begun = r.time(); written > 1 {
 		at.Closed = r.time()
 	}
@@ -98,7 +99,9 @@ func Decode(b []byte, committed []protocol.Digest) (at Times, commits []Commit, 
 	for len(r.rest) > 0 {
 		prefix, note := r.take(prefixBytes), Commit{Client: r.text(), Key: r.text()}
 		if note.Key != "" {
-			note.KeyService = r.text()
+			if note.KeyService = r.text(); written > 2 {
+				note.Request = r.text()
+			}
 		}
 		if i, found := slices.BinarySearchFunc(committed, prefix, func(d protocol.Digest, prefix []byte) int {
 			return slices.Compare(d[:prefixBytes], prefix)

@@ -35,8 +35,9 @@ func fullEpoch() (in *paxos.Instances, committed []protocol.Digest, want []Commi
 func TestARecordHasWhatItsAcceptorKnewAndNoMore(t *testing.T) {
 	in, committed, want := fullEpoch()
 	want[1].Client, want[2].Client, want[2].Key, want[2].KeyService = "desk", "kiosk", "order\xff", "billing"
-	notes := AppendNote(AppendNote(nil, committed[2], "kiosk", []byte("order\xff"), "billing"), committed[1], "desk", nil, "")
-	notes = AppendNote(notes, protocol.Digest{1}, "of no commit in the list", nil, "")
+	want[2].Request = "digest"
+	notes := AppendNote(AppendNote(nil, committed[2], "kiosk", []byte("order\xff"), "billing", []byte("digest")), committed[1], "desk", nil, "", nil)
+	notes = AppendNote(notes, protocol.Digest{1}, "of no commit in the list", nil, "", nil)
 	for _, begun := range []Times{{}, {time.UnixMilli(1e12), time.UnixMilli(2e12)}} {
 		record := Append(nil, begun, committed, in, notes)
 		if at, got, err := Decode(record, committed); err != nil || at != begun || !reflect.DeepEqual(got, want) {
@@ -57,6 +58,13 @@ func TestARecordOfVersion1IsRead(t *testing.T) {
 	}
 }
 
+func TestARecordOfVersion2IsRead(t *testing.T) {
+	_, got, err := Decode([]byte("\x02\x05\x06\x01\x04yard\x01\x00"+"\x00\x00\x00\x00\x00\x00\x00\x00\x04desk\x01k\x04yard"), []protocol.Digest{{}})
+	if err != nil || !reflect.DeepEqual(got, []Commit{{Services: []string{"yard"}, Client: "desk", Key: "k", KeyService: "yard"}}) {
+		t.Errorf("it was read as %v, %v", got, err)
+	}
+}
+
 // BenchmarkCommit is all that a coordinator does for one. The other acceptors make no note.
 func BenchmarkCommit(b *testing.B) {
 	in, committed, _ := fullEpoch()
@@ -64,7 +72,7 @@ func BenchmarkCommit(b *testing.B) {
 	for b.Loop() {
 		var notes []byte
 		for _, d := range committed {
-			notes = AppendNote(notes, d, "desk", nil, "")
+			notes = AppendNote(notes, d, "desk", nil, "", nil)
 		}
 		record = Append(record[:0], Times{}, committed, in, notes)
 	}

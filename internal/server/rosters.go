@@ -27,12 +27,13 @@ func noteOrigin(d *acceptor.Decided) {
 	if d.Outcome != protocol.Committed || d.Submitter == "" {
 		return
 	}
-	var key []byte
+	var key, request []byte
 	var keyService string
 	for i := 0; i < len(d.Instructions) && len(key) == 0; i++ {
-		key, keyService = steps.KeyIn(d.Instructions[i]), d.Services[i]
+		key, request = steps.KeyAndRequestIn(d.Instructions[i])
+		keyService = d.Services[i]
 	}
-	*d.Notes = rosters.AppendNote(*d.Notes, d.ID.Digest, strings.TrimPrefix(d.Submitter, "client/"), key, keyService)
+	*d.Notes = rosters.AppendNote(*d.Notes, d.ID.Digest, strings.TrimPrefix(d.Submitter, "client/"), key, keyService, request)
 }
 
 // keepRosters leaves alone a record from before a replay, since the log may have been trimmed of much that it tells.
@@ -118,7 +119,7 @@ func readCommits(from Archive, service string, e protocol.Epoch) (admin.EpochCom
 		} else if slices.Contains(c.Services, service) {
 			out.Commits = append(out.Commits, admin.Commit{
 				ID: protocol.ID{Epoch: e, Digest: list.Committed[i]}.Bytes(), Services: c.Services,
-				Client: c.Client, Key: []byte(c.Key), KeyService: c.KeyService,
+				Client: c.Client, Key: []byte(c.Key), KeyService: c.KeyService, Request: []byte(c.Request),
 			})
 		}
 	}

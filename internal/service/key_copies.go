@@ -4,8 +4,10 @@ package service
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -35,17 +37,30 @@ func keepKeyCopy(ctx context.Context, work api.Work, part api.Part, client strin
 func (h *Host) readKeyCopy(service string, c keyCopy) (id []byte, client string, err error) {
 	kept, _, err := h.peek(service, c.claimAt(service))
 	if n := len(api.ID{}); len(kept) >= n {
-		return kept[:n], string(kept[n:]), nil
-	} else if err == nil && h.p.failovers.counted.Load() {
+		if expired, err := h.listedKeyHasExpired(api.Part{Tx: api.ID(kept[:n]), Service: service}); !expired {
+			return kept[:n], string(kept[n:]), err
+		}
+	}
+	if err == nil && h.p.failovers.counted.Load() {
 		err = h.p.failovers.vouch()
 	}
 	return nil, "", err
 }
 
+// listedKeyHasExpired is for the copy that a list of lost parts has, which like the list is kept for good.
+func (h *Host) listedKeyHasExpired(part api.Part) (bool, error) {
+	kept, found, err := h.peek(part.Service, entryKey(part))
+	var entry loss.Part
+	if found {
+		err = json.Unmarshal(kept, &entry)
+	}
+	return err == nil && entry.KeyService == part.Service && !entry.Time.IsZero() && !h.p.keepsKeysOf(entry.Time), err
+}
+
 // tellKeyCopy gives the id only to a client that the key's own store would have given it to.
 func (h *Host) tellKeyCopy(service string, c keyCopy, client string) (steps.Reply, error) {
 	id, owner, err := h.readKeyCopy(service, c)
-	if owner != "" && owner != client && !h.p.cfg.SharedKeys {
+	if err == nil && owner != "" && owner != client && !h.p.cfg.SharedKeys {
 		return steps.Reply{Found: true}, nil
 	}
 	return steps.Reply{Found: id != nil, Value: id}, err

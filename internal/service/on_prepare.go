@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/scope"
 )
 
 // A transaction's id is a hash of the receipts of its calls, so no call can be told it. A function that needs it runs
@@ -20,7 +21,9 @@ var errCallsOnPrepare = errors.New("a function of OnPrepare has used another ser
 // OnPrepare is described at the root package's.
 func OnPrepare(ctx context.Context, f func(context.Context, api.ID) error) error {
 	c := CallFrom(ctx)
-	if c == nil || f == nil {
+	if c == nil && f != nil && scope.From(ctx) == nil && scope.IsRequest(ctx) { // whose statements have committed already
+		return f(ctx, api.ID{})
+	} else if c == nil || f == nil {
 		return fmt.Errorf("%w: OnPrepare needs a function, and the context of a joined handler", api.ErrInvalid)
 	}
 	c.scope.Use()

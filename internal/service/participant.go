@@ -98,7 +98,7 @@ type Participant struct {
 	verdicts  Verdicts        // likewise, or nil
 	failovers failovers
 	offers    offers
-	restores  restores
+	restores  atomic.Pointer[restores]
 	recorder  Recorder
 	aborts    abortNotes
 	sharding  *host.Shard // nil unless it is a shard

@@ -3,6 +3,7 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -70,7 +71,9 @@ func (h *Host) findRepair(lost api.Part) (r steps.Reply, err error) {
 	return r, err
 }
 
-// completeRepair gives the store what the lost part would have left in it: its result, and its key.
+var errCommittedAgain = api.Declined("the lost transaction's key has committed again since the restore, so settle it in place of a repair")
+
+// completeRepair gives the store what the lost part would have left in it: its result, and its key or a copy of that.
 func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part, client string, result []byte, repair steps.Record) error {
 	for _, name := range repair.Services {
 		switch {
@@ -93,7 +96,7 @@ func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part,
 		client = entry.Client
 	}
 	// An Exec's results are with its parts, and a Run's with its key. Either may be repaired by the other.
-	record, own := steps.Record{Services: entry.Services, Values: repair.Values}, shard.Service(lost.Service)
+	record, own := steps.Record{Services: entry.Services, Values: repair.Values, Request: entry.Request}, shard.Service(lost.Service)
 	if repair.Whole == 0 {
 		result = repair.Values[own]
 	}
@@ -102,14 +105,21 @@ func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part,
 	} else {
 		record.Values[own], result = result, nil
 	}
-	if err := h.keepResult(ctx, work, lost, client, result); err != nil || entry.KeyService != lost.Service {
+	if err := h.keepResult(ctx, work, lost, client, result); err != nil || len(entry.Key) == 0 {
+		return err
+	}
+	if entry.KeyService != lost.Service { // if that was restored too, only the copy shows that a retry has applied the work here
+		kept, taken, err := work.Claim(ctx, keyCopyOf(entry.KeyService, string(entry.Key)).claimAt(lost.Service), append(lost.Tx[:], client...))
+		if taken && !bytes.HasPrefix(kept, lost.Tx[:]) {
+			return errCommittedAgain
+		}
 		return err
 	}
 	switch _, taken, err := h.reserve(ctx, work, lost.Service, string(entry.Key), client); {
 	case errors.As(err, new(*shard.Redirect)): // its slot has moved, and the copies still keep it from committing twice
 		return nil
 	case taken || err == errAnothersKey:
-		return api.Declined("the lost transaction's key has committed again since the restore, so settle it in place of a repair")
+		return errCommittedAgain
 	case err != nil:
 		return err
 	}

@@ -26,9 +26,9 @@ const (
 // mendingInterval is how often a restored service looks whether its list has become empty.
 const mendingInterval = time.Second
 
-// restores is what a process has read of those floors. A store whose name never had a second generation is not asked.
+// restores is what a process has read of those floors since its store last passed a check. Before that, another replica may have
+// accepted a later loss. A store whose name never had a second generation has none, and is not asked.
 type restores struct {
-	possible atomic.Bool
 	unmended atomic.Pointer[[]string] // the services whose books are not whole
 
 	mu    sync.Mutex
@@ -86,8 +86,8 @@ func (p *Participant) noteRestore(ctx context.Context, word identity.Word) error
 
 // restoreOf may be called once the store has been admitted. A word is noted before that, by whichever replica was given it.
 func (p *Participant) restoreOf(ctx context.Context, service string) (r loss.Restore, err error) {
-	rs := &p.restores
-	if !rs.possible.Load() {
+	rs := p.restores.Load()
+	if rs == nil {
 		return r, nil
 	}
 	rs.mu.Lock()
@@ -109,23 +109,30 @@ func (p *Participant) restoreOf(ctx context.Context, service string) (r loss.Res
 // mayLackKeys reports whether a restore may have lost a key that should still be kept.
 func (p *Participant) mayLackKeys(ctx context.Context, service string) (bool, error) {
 	r, err := p.restoreOf(ctx, service)
-	return r.At > 0 && time.Since(time.Unix(int64(r.At), 0))-time.Hour < p.cfg.KeyRetention, err // an hour is for the clocks
+	return r.At > 0 && p.keepsKeysOf(time.Unix(int64(r.At), 0)), err
+}
+
+// keepsKeysOf reports whether a key that committed at some time may not have expired. An hour is for the clocks.
+func (p *Participant) keepsKeysOf(t time.Time) bool {
+	return time.Since(t)-time.Hour < p.cfg.KeyRetention
 }
 
 // beginMending is called in each turn in which the store has passed a check, before any work begins.
 func (p *Participant) beginMending() {
-	if generation, _ := p.machine.Generation(); generation > 0 && !p.restores.possible.Swap(true) {
-		go p.followMending()
+	if generation, _ := p.machine.Generation(); generation > 0 {
+		rs := new(restores)
+		p.restores.Store(rs)
+		go p.followMending(rs)
 	}
 }
 
-// followMending returns once every service's books are whole.
-func (p *Participant) followMending() {
+// followMending returns once every service's books are whole, or the store has been checked again.
+func (p *Participant) followMending(rs *restores) {
 	cursors := map[string]*listCursor{}
 	for _, service := range p.host.Services {
 		cursors[service] = new(listCursor)
 	}
-	for ; len(cursors) > 0 && p.ctx.Err() == nil; time.Sleep(mendingInterval) {
+	for ; len(cursors) > 0 && p.ctx.Err() == nil && p.restores.Load() == rs; time.Sleep(mendingInterval) {
 		var unmended []string
 		for service, cursor := range cursors {
 			restored, whole := false, false
@@ -139,7 +146,7 @@ func (p *Participant) followMending() {
 				unmended = append(unmended, service)
 			}
 		}
-		p.restores.unmended.Store(&unmended)
+		rs.unmended.Store(&unmended)
 	}
 }
 
@@ -164,8 +171,10 @@ func (p *Participant) checkMending(service string, cursor *listCursor) (restored
 
 // unmendedServices is for the service's reports.
 func (p *Participant) unmendedServices() []string {
-	if names := p.restores.unmended.Load(); names != nil {
-		return *names
+	if rs := p.restores.Load(); rs != nil {
+		if names := rs.unmended.Load(); names != nil {
+			return *names
+		}
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ func (h *Host) keepResult(ctx context.Context, work api.Work, part api.Part, cli
 
 // mayHaveResult takes an error of Confirm. A result is committed with its part, and outlasts the receipt. A repair leaves one too.
 func (h *Host) mayHaveResult(err error) bool {
-	return errors.Is(err, api.ErrForgotten) || errors.Is(err, api.ErrLost) && h.p.restores.possible.Load()
+	return errors.Is(err, api.ErrForgotten) || errors.Is(err, api.ErrLost) && h.p.restores.Load() != nil
 }
 
 // readResult says whether a query's part has a result. It gives the value only to a fetch, and only by its owner.

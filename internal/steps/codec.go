@@ -1,6 +1,7 @@
 package steps
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -178,6 +179,29 @@ func DecodeInstruction(b []byte) (Instruction, error) {
 // well-formed instruction, since an acceptor calls it for each part of a transaction.
 func KeyIn(instruction []byte) []byte {
 	d := decoder{rest: instruction}
+	return d.key()
+}
+
+// KeyAndRequestIn is [KeyIn], and also returns the [Record.Request] that goes with a key.
+func KeyAndRequestIn(instruction []byte) (key, request []byte) {
+	d := decoder{rest: instruction}
+	if key = d.key(); len(key) == 0 {
+		return nil, nil
+	}
+	d = decoder{rest: d.text()}
+	whole := d.byte() > 0
+	for n := d.count(); n > 0 && d.err == nil; n-- {
+		d.text()
+	}
+	for n := d.count(); n > 0 && d.err == nil; n-- {
+		if name, value := d.text(), d.text(); (whole || string(name) == requestName) && len(value) <= sha256.Size {
+			return key, value
+		}
+	}
+	return key, nil
+}
+
+func (d *decoder) key() []byte {
 	if d.slot(); len(d.rest) == 0 || d.rest[0]&flagKey == 0 {
 		return nil
 	}

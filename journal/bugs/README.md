@@ -954,6 +954,13 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [mix-2](mix-2-keys-failed-serializable-work.md) | SERIALIZABLE work with unrelated keys failed through the table of claims | fixed |
 | [mix-3](mix-3-a-repeated-deletion-stopped-a-move.md) | In MariaDB, a move stopped and blamed the function that deletes | fixed |
 | [mix-4](mix-4-the-look-for-guards-has-a-price.md) | A shard's look for guards slows ordinary statements, and fails some | partly open |
+| [mix-101](mix-101-a-replica-called-an-old-list-complete.md) | A replica that outlived a restore called the earlier restore's list complete | fixed |
+| [mix-102](mix-102-a-repair-doubled-a-retry.md) | After two services were restored together, a repair applied a retry's work again | fixed |
+| [mix-103](mix-103-a-repaired-key-answered-another-request.md) | A repaired key answered for another request | fixed |
+| [mix-104](mix-104-a-lost-key-was-called-not-committed.md) | `keelwright key` called a lost key not committed | fixed |
+| [mix-105](mix-105-on-prepare-failed-an-ordinary-request.md) | `OnPrepare` failed an ordinary request whose write had committed | fixed |
+| [mix-106](mix-106-a-listed-key-never-expired.md) | A key that had once been listed as lost never expired | fixed |
+| [mix-107](mix-107-an-empty-name-settled-every-service.md) | An empty name had `keelwright lost` settle every service | fixed |
 | [adopt-2](adopt-2-a-lost-disk-could-not-return-at-its-address.md) | An acceptor that lost its profile with its disk could not return at its address | fixed |
 | [time-8101](time-8101-saved-transactions-came-in-waves.md) | Under overload, saved transactions came in ever larger waves | fixed |
 | [time-8102](time-8102-lookups-that-were-put-off-went-at-once.md) | Lookups that had been put off all went at once | fixed |

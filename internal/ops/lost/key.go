@@ -88,7 +88,9 @@ func (o *Operator) findKeyAt(ctx context.Context, service string, stores []strin
 		case k.Reserved:
 			r = KeyReport{Service: service, State: Reserved}
 		case k.MayLack:
-			r, passing = o.findCopy(ctx, service, key), false
+			if r, passing = o.findCopy(ctx, service, key), false; r.State == Free && (!a.Restore.Closed || a.Restore.GaveUp) {
+				r.State, r.Error = Unknown, fmt.Sprintf("it has been restored, and only a complete list from `keelwright lost %s` shows that it has not lost the key", store)
+			}
 		default:
 			r, passing = KeyReport{Service: service, State: Free}, false
 		}

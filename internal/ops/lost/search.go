@@ -153,7 +153,7 @@ func (s *search) sift(ctx context.Context, e epoch, earliest time.Time, expired 
 			case a.Findings[i] == loss.NoReceipt && !owesReceipts:
 				s.addGap(Gap{From: earliest, Reason: noTimes})
 			case !loss.IsRepair(string(c.Key)): // the part that it repaired is lost again, and is listed itself
-				s.lost = append(s.lost, loss.Part{ID: c.ID, Time: e.begun.UTC(), Client: c.Client, Services: c.Services, Key: c.Key, KeyService: c.KeyService})
+				s.lost = append(s.lost, loss.Part{ID: c.ID, Time: e.begun.UTC(), Client: c.Client, Services: c.Services, Key: c.Key, KeyService: c.KeyService, Request: c.Request})
 			}
 		}
 	}

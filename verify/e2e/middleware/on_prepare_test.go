@@ -38,6 +38,9 @@ func TestAJoinedHandlerSavesItsTransactionsID(t *testing.T) {
 		_, err = book("call")
 		w.wantError(err, keelwright.ErrAborted, "")
 		w.want(billing, "desk:tea@"+id.String())
+		if err := billing.call(keelwright.Outside(w.Context()), "plain"); err != nil {
+			w.Errorf("a request with no transaction ended with %v", err)
+		}
 		w.want(yard, "desk:tea")
 		w.wantError(keelwright.OnPrepare(w.Context(), func(context.Context, keelwright.ID) error { return nil }), keelwright.ErrInvalid, "joined handler")
 	})

@@ -102,12 +102,16 @@ func (w *world) serve(name string, b books, opts ...keelwright.Option) (stop fun
 
 // acceptLoss starts the vessel's restored store, and then starts it again with the generation that its error names.
 func (w *world) acceptLoss(b books, opts ...keelwright.Option) (stop func(), word keelwright.Option) {
-	_, err := w.start("vessel", b, opts...)
+	return w.acceptLossOf("vessel", b, opts...)
+}
+
+func (w *world) acceptLossOf(name string, b books, opts ...keelwright.Option) (stop func(), word keelwright.Option) {
+	_, err := w.start(name, b, opts...)
 	if !errors.Is(err, keelwright.ErrWrongStore) {
 		w.Fatalf("the restored store was not refused: %v", err)
 	}
 	word = keelwright.WithStoreGeneration(must(strconv.ParseUint(regexp.MustCompile(`GENERATION=(\d+)`).FindStringSubmatch(err.Error())[1], 10, 64)))
-	return w.serve("vessel", b, append(opts, word)...), word
+	return w.serve(name, b, append(opts, word)...), word
 }
 
 // keelwright runs a command as the admin, and reports whether it succeeded.

@@ -1,0 +1,169 @@
+package restore
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/client"
+	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/steps"
+)
+
+// Two services that share a server are restored together, so neither has a key or its copy.
+func TestARepairDoesNotDoubleARetryThatNoCopyStopped(t *testing.T) {
+	w := newWorld(t, 0, "yard")
+	vessel, yard := newEmbedded(w), newEmbedded(w)
+	stopVessel, stopYard := w.serve("vessel", vessel), w.serve("yard", yard)
+	restoreVessel := w.copyOf(vessel, &stopVessel)
+	restoreYard := yard.backUp(nil, func(copy func()) {
+		stopYard()
+		copy()
+		stopYard = w.serve("yard", yard)
+	})
+	book := func(n int) (keelwright.Result, error) {
+		ref := fmt.Append(nil, "order-", n)
+		return w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: ref}, {Service: "yard", Payload: ref}}, keelwright.Key("yard", string(ref)), keelwright.ReadYourWrites())
+	}
+	retried, repaired := must(book(1)).ID, must(book(2)).ID
+	restoreVessel()
+	stopYard()
+	restoreYard()
+	w.acceptLossOf("yard", yard)
+
+	must(book(1))
+	w.lost()
+	if _, err := w.repair(retried, 1); !errors.Is(err, keelwright.ErrAborted) || vessel.count(1) != 1 {
+		t.Errorf("the repair of an order that has committed again ended with %v, and the vessel has it %d times", err, vessel.count(1))
+	}
+	must(w.repair(repaired, 2))
+	if _, err := book(2); !errors.Is(err, keelwright.ErrLost) || vessel.count(2) != 1 {
+		t.Errorf("the retry of an order that has been repaired ended with %v, and the vessel has it %d times", err, vessel.count(2))
+	}
+}
+
+func TestARepairedKeyKnowsItsRequest(t *testing.T) {
+	w := newWorld(t, 0)
+	vessel := newEmbedded(w)
+	stop := w.serve("vessel", vessel)
+	restore := w.copyOf(vessel, &stop)
+	// These two have no other service, and so no copy of their keys.
+	ways := []func(request string) (keelwright.Result, error){
+		func(request string) (keelwright.Result, error) {
+			return w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: []byte(request)}}, keelwright.Key("vessel", "order-0"))
+		},
+		func(request string) (keelwright.Result, error) {
+			return w.desk.Run(w.ctx, func(ctx context.Context) error {
+				_, err := keelwright.Step(ctx, "vessel", []byte(request))
+				return err
+			}, keelwright.Key("vessel", "order-1"), keelwright.Fingerprint([]byte(request)))
+		},
+	}
+	ids := []keelwright.ID{must(ways[0]("tea")).ID, must(ways[1]("tea")).ID}
+	restore()
+	if out, ok := w.keelwright("lost", "", "--settle-all"); ok {
+		t.Fatalf("an empty name settled every service: %s", out)
+	}
+	w.wantKey(0, "Outcome: unknown", "keelwright lost vessel")
+	w.lost()
+	w.wantKey(0, "Outcome: committed", ids[0].String())
+	w.wantKey(2, "Outcome: not committed")
+	for n, book := range ways {
+		must(w.repair(ids[n], n))
+		if r, err := book("tea"); err != nil || !r.Repeated || r.ID != ids[n] {
+			t.Errorf("a retry of order %d ended with %+v, %v", n, r, err)
+		}
+		if r, err := book("coffee"); !errors.Is(err, keelwright.ErrKeyReused) {
+			t.Errorf("another request with the key of order %d ended with %+v, %v", n, r, err)
+		}
+	}
+}
+
+// The list is kept for good, and a key is not.
+func TestAListedKeyIsFreeAfterItsRetention(t *testing.T) {
+	w := newWorld(t, 0)
+	vessel := newEmbedded(w)
+	stop := w.serve("vessel", vessel)
+	restore := w.copyOf(vessel, &stop)
+	book := func(key string) (keelwright.Result, error) {
+		return w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: []byte(key)}}, keelwright.Key("vessel", key))
+	}
+	var parts []loss.Part
+	for key, age := range map[string]time.Duration{"old": 26 * time.Hour, "new": 23 * time.Hour} {
+		parts = append(parts, loss.Part{ID: must(book(key)).ID, Time: time.Now().Add(-age), Client: "desk", Key: []byte(key), KeyService: "vessel"})
+	}
+	restore()
+
+	admin := must(keelwright.Dial(w.ctx, w.cluster.Admin()))
+	defer admin.Close()
+	ask := func(q loss.Question) (a loss.Answer) {
+		request := steps.Request{Kind: steps.Operate, Data: must(json.Marshal(q))}
+		reply := must((*client.Client)(admin).Conn().Request(w.ctx, steps.Outgoing{Service: "vessel", MaxWait: time.Minute, Request: request}))
+		check(json.Unmarshal(reply.Value, &a))
+		return a
+	}
+	ask(loss.Question{Verb: loss.Save, At: ask(loss.Question{Verb: loss.Describe}).Restore.At, Parts: parts})
+	if _, err := book("new"); !errors.Is(err, keelwright.ErrLost) {
+		t.Errorf("a key that should still be kept gave %v", err)
+	}
+	if r, err := book("old"); err != nil || r.Repeated {
+		t.Errorf("a key that would have expired gave %+v, %v", r, err)
+	}
+}
+
+// A replica that cannot reach the database while a loss is accepted has no reason to stop, and goes on.
+func TestAReplicaThatOutlivesARestoreKnowsOfIt(t *testing.T) {
+	w := newWorld(t, 0)
+	vessel := newSQL(w, localdb.Postgres, false).(*sqlBooks)
+	server := vessel.server
+	stop := w.serve("vessel", vessel)
+	lose := func(n int, meanwhile func()) keelwright.ID {
+		copied := filepath.Join(t.TempDir(), "data")
+		server.Kill()
+		check(exec.Command("cp", "-a", server.DataDir(), copied).Run())
+		check(server.Start())
+		var r keelwright.Result
+		w.eventually("a booking commits", func() bool {
+			var err error
+			r, err = w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel"}}, keelwright.Key("vessel", fmt.Sprint("order-", n)), keelwright.ReadYourWrites())
+			return err == nil
+		})
+		stop()
+		meanwhile()
+		server.Kill()
+		check(os.RemoveAll(server.DataDir()))
+		check(exec.Command("cp", "-a", copied, server.DataDir()).Run())
+		check(server.Start())
+		stop, _ = w.acceptLoss(vessel)
+		return r.ID
+	}
+	lose(1, func() {})
+	proxy := must(localdb.NewProxy(server.Address))
+	t.Cleanup(func() { proxy.Close() })
+	w.serve("vessel", &sqlBooks{w: w, server: &localdb.Server{Address: proxy.Address}})
+	w.lost("--settle-all")
+	w.awaitWarning(false)
+
+	id := lose(2, func() {
+		proxy.Redirect(localdb.Address{Kind: localdb.Postgres, Dir: t.TempDir()})
+		proxy.HangUp()
+	})
+	stop()
+	proxy.Redirect(server.Address)
+	w.eventually("the other replica takes work", func() bool {
+		_, err := w.book(3)
+		return err == nil
+	})
+	if r := w.lost(); len(r.Lost) != 1 || r.Lost[0].ID != id {
+		t.Fatalf("%v is lost, and the list is %+v", id, r)
+	}
+	w.awaitWarning(true)
+}
