@@ -45,6 +45,11 @@ for (const [release, { DataSource, EntitySchema }] of Object.entries({ 1: latest
     relations: { invoice: { type: "many-to-one", target: "invoices" } },
   });
   const open = (more = {}) => outside(() => new DataSource({ type: "postgres", driver: driverFor(db), entities: [invoices, lines], ...more }).initialize());
+  const openCaching = async () => {
+    const kept = new Map<string, unknown>();
+    const cache = { connect() {}, isExpired: () => false, getFromCache: ({ query }: { query: string }) => kept.get(query), storeInCache: (entry: { query: string }) => kept.set(entry.query, entry) };
+    return { kept, caching: await open({ cache: { alwaysEnabled: true, provider: () => cache } }) };
+  };
   let shared: latest.DataSource;
 
   /** Reads an invoice and saves it with one more line, which goes wrong if the read misses the transaction. It also rolls a write back. */
@@ -91,9 +96,7 @@ for (const [release, { DataSource, EntitySchema }] of Object.entries({ 1: latest
     });
 
     test("neither reads nor fills its cache of results in a transaction", async () => {
-      const kept = new Map<string, unknown>();
-      const cache = { connect() {}, isExpired: () => false, getFromCache: ({ query }: { query: string }) => kept.get(query), storeInCache: (entry: { query: string }) => kept.set(entry.query, entry) };
-      const caching = await open({ cache: { alwaysEnabled: true, provider: () => cache } });
+      const { kept, caching } = await openCaching();
       await outside(() => caching.manager.find(invoices));
       assert.equal(kept.size, 1); // a control
       await assert.rejects(kw.run(async (tx) => {
@@ -103,6 +106,30 @@ for (const [release, { DataSource, EntitySchema }] of Object.entries({ 1: latest
       assert.equal(kept.size, 1);
     });
 
+    test("keeps its cache from a shared builder that is given the transaction's query runner", async () => {
+      const { kept, caching } = await openCaching();
+      const read = (runner?: latest.QueryRunner) => caching.createQueryBuilder(invoices, "i", runner).getMany();
+      const chargeAndRead = () => kw.run(async (tx) => {
+        await charge(tx, "a");
+        throw new Decline(`${(await managerFor(caching, tx).transaction((inner) => read(inner.queryRunner))).length}`);
+      });
+      await assert.rejects(chargeAndRead(), { reason: "1" });
+      assert.deepEqual(await outside(read), []);
+      assert.equal(kept.size, 1); // a control
+      await assert.rejects(chargeAndRead(), { reason: "1" });
+    });
+
+    // Node's runner fails a test that leaves a rejection unhandled.
+    test("refuses a lazy relation in a transaction, and loads it outside", async () => {
+      const lazyLines = new EntitySchema<Line>({ ...lines.options, relations: { invoice: { type: "many-to-one", target: "invoices", lazy: true } } });
+      const lazy = await open({ entities: [invoices, lazyLines] });
+      const load = async (manager: latest.EntityManager) => (await (await manager.findOneByOrFail(lazyLines, { text: "a box" })).invoice)?.ref;
+      await kw.run((tx) => charge(tx, "a"), applied);
+      await assert.rejects(kw.run((tx) => load(managerFor(lazy, tx))), { message: /lazy relation/ });
+      await assert.rejects(kw.run((tx) => managerFor(lazy, tx).transaction(load).catch(() => {})), { message: /lazy relation/ });
+      assert.equal(await outside(() => load(lazy.manager)), "a");
+    });
+
     test("refuses a subscriber that would be told of a commit too soon, and a DataSource with a pool of its own", async (t) => {
       const telling = await open();
       telling.subscribers.push({ afterTransactionCommit() {} });
@@ -110,6 +137,7 @@ for (const [release, { DataSource, EntitySchema }] of Object.entries({ 1: latest
       const own = await open({ driver: undefined, url: process.env.DATABASE_URL });
       t.after(() => own.destroy());
       await assert.rejects(kw.run((tx) => managerFor(own, tx)), { message: /driverFor/ });
+      await assert.rejects(kw.run((tx) => managerFor(shared, tx.db as unknown as Handle)), { message: /the handler's tx/ });
     });
   });
 }
