@@ -22,7 +22,7 @@ We had assumed that `Dial` fails quickly on a bad credential. It does so only fo
 So `NewClient` also counts an acceptor that answers and fails four handshakes in a row.
 
 **What surely ran nothing.** A refusal says so, and so does a failure to connect, if the client had not already sent the request on an older connection. Go's transport repeats some requests by itself, so `kwhttp` asks whether it ever had a connection.
-gRPC gives `Unavailable` for both, so `kwgrpc` watches for the headers' leaving. The JDK cannot be asked, so its `GET` and `HEAD` are left out. A refusal for lack of room is still not repeated, which is why `away` is apart from `unavailable`.
+gRPC gives `Unavailable` for both, so `kwgrpc` watches for the headers' leaving. The JDK cannot be asked, so only its `POST` and `PATCH` count ([lang-9003](bugs/lang-9003-a-resent-delete-passed-for-unsent.md)). A refusal for lack of room is still not repeated, which is why `away` is apart from `unavailable`.
 The libraries at first said `away` whenever they had said `unavailable`. That was wrong after a handler had run, since one of its calls may have escaped, and for a Python server that is too far behind.
 
 **Evidence.** `TestEveryReplicaIsReplacedUnderLoadWithNoFailedBooking` replaces both replicas of a service in each of the four languages, behind a balancer that repeats nothing. Its first run made 739 bookings by joined calls, steps and payloads, and none failed. Nor did any of 689 once it also killed an acceptor halfway.

@@ -907,6 +907,9 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | fixed |
 | [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | fixed |
 | [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | fixed |
+| [lang-9001](lang-9001-typeorms-cache-was-used-in-a-transaction.md) | TypeORM's shared cache was read and filled inside a transaction | fixed |
+| [lang-9002](lang-9002-a-lazy-relation-ended-the-process.md) | A lazy relation of TypeORM in a handler ended the Node process | fixed |
+| [lang-9003](lang-9003-a-resent-delete-passed-for-unsent.md) | In Java, a `DELETE` that had run passed for one that was never sent | fixed |
 | [adopt-3](adopt-3-a-deployment-failed-second-calls.md) | A graceful deployment failed transactions that call a service twice | fixed |
 | [adopt-4](adopt-4-status-passed-an-agent-with-no-application.md) | `keelwright status NAME` passed a service whose agent had no application | fixed |
 | [adopt-5](adopt-5-a-decline-was-shown-as-a-fault.md) | A joined handler's decline was shown as a fault | fixed |

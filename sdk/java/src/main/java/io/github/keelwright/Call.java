@@ -102,10 +102,10 @@ final class Call {
 
   /**
    * Reports that no response came. It returns only if the request should be sent again, since no connection could be made.
-   * The JDK's clients repeat a GET or a HEAD by themselves, so one of those may have been sent before that.
+   * An HTTP client may repeat an idempotent method by itself (RFC 9110), so one of those may have been sent before that.
    */
   void failedToSend(Exception cause) {
-    if (!(cause instanceof ConnectException) || method.equals("GET") || method.equals("HEAD")) {
+    if (!(cause instanceof ConnectException) || !(method.equals("POST") || method.equals("PATCH"))) {
       throw failed(cause);
     }
     try {

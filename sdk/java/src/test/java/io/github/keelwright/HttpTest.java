@@ -444,6 +444,26 @@ class HttpTest {
     assertThrows(IllegalArgumentException.class, () -> new KeelwrightHttpClient("billing", follows));
   }
 
+  @Test
+  void aCallThatRanIsNotTakenForUnsentThoughItsClientThenFailedToConnect() throws IOException {
+    var template = new RestTemplate(); // whose HttpURLConnection sends a DELETE again if its connection breaks
+    template.getInterceptors().add(new KeelwrightInterceptor("billing"));
+    var dying = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    Keelwright.daemon("dying", () -> {
+      try (var caller = dying.accept(); dying) {
+        caller.getInputStream().read(new byte[1 << 16]);
+      } catch (IOException ended) {
+        // the test fails by itself
+      }
+    }).start();
+    var tries = new AtomicInteger();
+    var aborted = assertThrows(AbortedException.class, () -> desk.run(t -> {
+      tries.incrementAndGet();
+      template.delete("http://127.0.0.1:" + dying.getLocalPort() + "/slots/1");
+    }));
+    assertEquals(1, tries.get(), aborted.getMessage());
+  }
+
   /** Charges over a connection that breaks after so many bytes of the reply, and then again, as a client with retries does. */
   private void chargeWithOneRetry(int delivered, Post post) throws Exception {
     try (var cutter = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
