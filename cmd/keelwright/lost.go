@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -131,6 +132,7 @@ type lostPart struct {
 	Client     string        `json:"client,omitempty"`
 	Others     []string      `json:"other_services"`
 	Key        string        `json:"key,omitempty"`
+	KeyBytes   []byte        `json:"key_base64,omitempty"` // only if JSON cannot hold the key as text
 	KeyService string        `json:"key_service,omitempty"`
 	RepairKey  string        `json:"repair_key"`
 }
@@ -151,7 +153,11 @@ func newLostReport(lists []*lost.List) lostReport {
 				r.Settled++
 			default:
 				others := slices.DeleteFunc(slices.Clone(p.Services), func(name string) bool { return name == l.Store })
-				r.Lost = append(r.Lost, lostPart{p.ID, l.Store, p.Time, p.Client, others, string(p.Key), shard.Service(p.KeyService), loss.RepairKey(p.ID)})
+				var binary []byte
+				if !utf8.Valid(p.Key) {
+					binary = p.Key
+				}
+				r.Lost = append(r.Lost, lostPart{p.ID, l.Store, p.Time, p.Client, others, string(p.Key), binary, shard.Service(p.KeyService), loss.RepairKey(p.ID)})
 			}
 		}
 		for _, g := range l.Gaps {

@@ -32,7 +32,7 @@ func (c *Client) classify(ctx context.Context, id api.ID, names []string, why er
 		return fmt.Errorf("%w: %w", api.ErrCannotTell, why)
 	}
 	return fmt.Errorf("%w. %s: it has lost it, as in a restore from a backup, or it had none in this transaction. "+
-		"Make the change again in that service alone", api.ErrLost, steps.NoRecord)
+		"Make the change again in that service alone, by Repair once `keelwright lost` has listed it, so that it is applied only once", api.ErrLost, steps.NoRecord)
 }
 
 // hasLost reports whether every store of a service would have a receipt for its part and has none, and no move can have

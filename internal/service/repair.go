@@ -75,15 +75,6 @@ var errCommittedAgain = api.Declined("the lost transaction's key has committed a
 
 // completeRepair gives the store what the lost part would have left in it: its result, and its key or a copy of that.
 func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part, client string, result []byte, repair steps.Record) error {
-	for _, name := range repair.Services {
-		switch {
-		case name == lost.Service:
-		case shard.Service(name) == shard.Service(lost.Service): // a move may have taken the lost changes there before the restore
-			return api.Declined(fmt.Sprintf("the work's slot has moved to %s, which may have the lost changes already: look there, mend what it lacks, and settle the part", name))
-		default:
-			return api.Declined(fmt.Sprintf("a repair may use only the service that lost its part, and this one would apply work at %s again", name))
-		}
-	}
 	listed, _, err := work.Claim(ctx, entryKey(lost), nil)
 	var entry loss.Part
 	if err == nil {
@@ -91,6 +82,17 @@ func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part,
 	}
 	if err != nil {
 		return err
+	}
+	for _, name := range repair.Services {
+		switch {
+		case name == lost.Service:
+		case shard.Service(name) == shard.Service(lost.Service) && slices.Contains(entry.Services, name):
+			return api.Declined(fmt.Sprintf("that work belongs to %s, which had a part of its own: leave it out, and if this shard only kept the key, repair it by a Run that does nothing", name))
+		case shard.Service(name) == shard.Service(lost.Service): // a move may have taken the lost changes there before the restore
+			return api.Declined(fmt.Sprintf("the work's slot has moved to %s, which may have the lost changes already: look there, mend what it lacks, and settle the part", name))
+		default:
+			return api.Declined(fmt.Sprintf("a repair may use only the service that lost its part, and this one would apply work at %s again", name))
+		}
 	}
 	if entry.Client != "" {
 		client = entry.Client

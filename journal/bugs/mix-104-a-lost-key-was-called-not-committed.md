@@ -6,8 +6,8 @@
 
 **Cause.** It took the lack of any copy for proof.
 
-**Fix.** The outcome is unknown until the store has a complete list. An entry without its key, whose coordinator was away, still goes unseen.
+**Fix.** The outcome is unknown until the store has a complete list, in which every entry's key is known.
 
-**Test.** `TestARepairedKeyKnowsItsRequest`.
+**Test.** `TestARepairedKeyKnowsItsRequest` and `TestALostKeyThatNoAcceptorKnows`.
 
-**Cost.** Nothing.
+**Cost.** For a day after a restore, the command reads the store's list before it calls a key free.

@@ -4,6 +4,7 @@ package lost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -88,14 +89,30 @@ func (o *Operator) findKeyAt(ctx context.Context, service string, stores []strin
 		case k.Reserved:
 			r = KeyReport{Service: service, State: Reserved}
 		case k.MayLack:
-			if r, passing = o.findCopy(ctx, service, key), false; r.State == Free && (!a.Restore.Closed || a.Restore.GaveUp) {
-				r.State, r.Error = Unknown, fmt.Sprintf("it has been restored, and only a complete list from `keelwright lost %s` shows that it has not lost the key", store)
+			if r, passing = o.findCopy(ctx, service, key), false; r.State == Free {
+				if err := o.checkKeysListed(ctx, store, a.Restore); err != nil {
+					r.State, r.Error = Unknown, err.Error()
+				}
 			}
 		default:
 			r, passing = KeyReport{Service: service, State: Free}, false
 		}
 	}
 	return r, passing
+}
+
+// checkKeysListed fails unless a restored store's list has every key that it has lost.
+func (o *Operator) checkKeysListed(ctx context.Context, store string, restore loss.Restore) error {
+	if !restore.Closed || restore.GaveUp {
+		return fmt.Errorf("it has been restored, and only a complete list from `keelwright lost %s` shows that it has not lost the key", store)
+	}
+	l := &List{Store: store}
+	if _, err := o.read(ctx, l); err != nil {
+		return err
+	} else if slices.ContainsFunc(l.Parts, func(p loss.Part) bool { return p.Client == "" }) {
+		return errors.New("it has been restored, and has lost some commits whose keys no acceptor knew")
+	}
+	return nil
 }
 
 // findCopy asks every store about a key that a restored one calls free.

@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -68,12 +70,15 @@ func TestARepairedKeyKnowsItsRequest(t *testing.T) {
 		},
 	}
 	ids := []keelwright.ID{must(ways[0]("tea")).ID, must(ways[1]("tea")).ID}
+	must(w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel"}}, keelwright.Key("vessel", "\xff")))
 	restore()
 	if out, ok := w.keelwright("lost", "", "--settle-all"); ok {
 		t.Fatalf("an empty name settled every service: %s", out)
 	}
 	w.wantKey(0, "Outcome: unknown", "keelwright lost vessel")
-	w.lost()
+	if out, _ := w.keelwright("lost", "vessel", "--json"); !strings.Contains(out, `"/w=="`) {
+		t.Errorf("a key that is not text cannot be read from the list: %s", out)
+	}
 	w.wantKey(0, "Outcome: committed", ids[0].String())
 	w.wantKey(2, "Outcome: not committed")
 	for n, book := range ways {
@@ -85,6 +90,43 @@ func TestARepairedKeyKnowsItsRequest(t *testing.T) {
 			t.Errorf("another request with the key of order %d ended with %+v, %v", n, r, err)
 		}
 	}
+}
+
+func TestALostKeyThatNoAcceptorKnows(t *testing.T) {
+	lose := func(t *testing.T) (w *world, vessel books, id keelwright.ID, book func() error) {
+		w = newWorld(t, 0)
+		vessel = newEmbedded(w)
+		stop := w.serve("vessel", vessel)
+		restore := w.copyOf(vessel, &stop)
+		book = func() error {
+			_, err := w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: []byte("order-1")}}, keelwright.Key("vessel", "order-1"), keelwright.ReadYourWrites())
+			return err
+		}
+		check(book())
+		for _, a := range w.cluster.Acceptors {
+			a.Kill()
+		}
+		for _, a := range w.cluster.Issuer.Acceptors {
+			check(w.cluster.StartAcceptor(a.ID))
+		}
+		restore()
+		return w, vessel, w.lost().Lost[0].ID, book
+	}
+	t.Parallel()
+	t.Run("is not called free", func(t *testing.T) {
+		w, _, _, _ := lose(t)
+		if out, _ := w.keelwright("key", "desk", "order-1"); strings.Contains(out, "not committed") {
+			t.Error(out)
+		}
+	})
+	t.Run("is applied once", func(t *testing.T) {
+		knownbug.MayFail(t, "mix-108") // a slow machine can let the epoch close before the crash
+		w, vessel, id, book := lose(t)
+		retry := book()
+		if _, err := w.repair(id, 1); vessel.count(1) != 1 {
+			t.Errorf("the retry ended with %v and the repair with %v, and the vessel has the order %d times", retry, err, vessel.count(1))
+		}
+	})
 }
 
 // The list is kept for good, and a key is not.
