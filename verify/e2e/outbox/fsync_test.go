@@ -80,3 +80,24 @@ func TestNoEventIsPublishedThatOnlyAStandbyWithoutFsyncHas(t *testing.T) {
 	check(t, err)
 	b.await(t, "wrapped", 1, 30*time.Second)
 }
+
+// The pooler has another name for the database than the standby has.
+func TestARelayBehindAPoolerReachesTheStandby(t *testing.T) {
+	t.Parallel()
+	pair, err := localdb.NewPair(localdb.Postgres)
+	check(t, err)
+	defer pair.Close()
+	check(t, pair.Primary.Create("billing"))
+	pooler, err := localdb.NewPooler(pair.Primary.Address, "billing")
+	check(t, err)
+	defer pooler.Close()
+	db, err := sql.Open("pgx", pooler.DSN()+"&default_query_exec_mode=cache_describe")
+	check(t, err)
+	defer db.Close()
+	box, err := outbox.OpenAs(t.Context(), db, "billing")
+	check(t, err)
+	add(t, db, box, outbox.Event{Topic: "booked", Key: "k"})
+	var b broker
+	defer relay(box, b.publish)()
+	b.await(t, "k", 1, 30*time.Second)
+}

@@ -18,9 +18,10 @@ import (
 
 // A server is one that is listed, and may be the primary itself. Concurrent callers share each look at it, on one connection.
 type server struct {
-	address string
-	config  *pgconn.Config // nil if the address is malformed
-	turn    chan struct{}  // whoever has put a token here owns the rest
+	address  string
+	database string         // the primary's own name for it
+	config   *pgconn.Config // nil if the address is malformed
+	turn     chan struct{}  // whoever has put a token here owns the rest
 
 	conn   *pgconn.PgConn
 	last   sight
@@ -37,8 +38,8 @@ type sight struct {
 	position uint64
 }
 
-func newServer(primary *pgx.ConnConfig, address string) *server {
-	return &server{address: address, config: redirect(&primary.Config, address), turn: make(chan struct{}, 1)}
+func newServer(primary *pgx.ConnConfig, address, database string) *server {
+	return &server{address: address, database: database, config: redirect(&primary.Config, address), turn: make(chan struct{}, 1)}
 }
 
 // redirect keeps the primary's user, database and ways of using TLS. An address is a host or a socket's directory, and a port.
@@ -122,7 +123,7 @@ func (b *server) read() (err error) {
 	case b.config == nil:
 		return errors.New("give a host or a socket's directory, a colon and a port")
 	case b.conn == nil:
-		if b.conn, err = pgconn.ConnectConfig(ctx, b.config); err != nil {
+		if b.conn, err = b.connect(ctx); err != nil {
 			return err
 		}
 	}
@@ -141,6 +142,21 @@ func (b *server) read() (err error) {
 	b.last.cluster, b.last.started = row[2], row[4]
 	_, err = fmt.Sscan(row[3]+" "+row[5], &b.last.position, &b.last.timeline)
 	return err
+}
+
+// connect allows for a pooler that has another name for the database. The address may be the standby's own, or a pooler's too.
+func (b *server) connect(ctx context.Context) (*pgconn.PgConn, error) {
+	direct := b.config.Copy()
+	direct.Database = b.database
+	conn, err := pgconn.ConnectConfig(ctx, direct)
+	if _, refused := errors.AsType[*pgconn.PgError](err); !refused || b.database == b.config.Database {
+		return conn, err
+	}
+	conn, again := pgconn.ConnectConfig(ctx, b.config)
+	if again != nil {
+		return nil, errors.Join(err, again)
+	}
+	return conn, nil
 }
 
 func (b *server) disconnect() {

@@ -130,9 +130,9 @@ func (s *Set) listed(ctx context.Context, conn *pgconn.PgConn) (all []*server, e
 	s.mu.Lock()
 	isDue := time.Since(s.readAt) > listLife || s.AreFailing()
 	s.mu.Unlock()
-	var addresses []string
+	var found []string // the name of the database, and then the addresses
 	if isDue {
-		addresses, err = values(ctx, conn, `SET LOCAL lock_timeout = '50ms'; SELECT trim(address) FROM keelwright_standby`)
+		found, err = values(ctx, conn, `SET LOCAL lock_timeout = '50ms'; SELECT current_database(); SELECT trim(address) FROM keelwright_standby`)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -147,7 +147,7 @@ func (s *Set) listed(ctx context.Context, conn *pgconn.PgConn) (all []*server, e
 	case err != nil:
 		return nil, err
 	case isDue:
-		s.keepOnly(addresses)
+		s.keepOnly(found[0], found[1:])
 	}
 	if s.trusted {
 		return nil, nil
@@ -160,7 +160,7 @@ func (s *Set) listed(ctx context.Context, conn *pgconn.PgConn) (all []*server, e
 	return all, nil
 }
 
-func (s *Set) keepOnly(addresses []string) {
+func (s *Set) keepOnly(database string, addresses []string) {
 	s.trusted, s.readAt = slices.Contains(addresses, trusted), time.Now()
 	for address, b := range s.servers {
 		if !slices.Contains(addresses, address) {
@@ -170,7 +170,7 @@ func (s *Set) keepOnly(addresses []string) {
 	}
 	for _, address := range addresses {
 		if s.servers[address] == nil && address != trusted {
-			s.servers[address] = newServer(s.config, address)
+			s.servers[address] = newServer(s.config, address, database)
 		}
 	}
 }
@@ -179,7 +179,7 @@ func (s *Set) keepOnly(addresses []string) {
 func (s *Set) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.keepOnly(nil)
+	s.keepOnly("", nil)
 	s.servers = nil
 }
 
