@@ -18,4 +18,4 @@ The cursor is only in the relay's memory, and a new relay reads the table once f
 **What we got wrong.** The cursor first moved only when more numbers were decided. After a burst they all are long before their events are sent, so it stayed behind 16,000 deleted rows. It now moves after each batch's worth of deletions too.
 
 **What is left.** MariaDB and MySQL have no cursor, since an ordinary user cannot see those locks. Their server passes over the stuck rows, but no longer sends them. Stuck events with no key, and lines beyond the first 2,000, are still read.
-One stuck event keeps the cursor for retries where it is, and a transaction that has added an event and stays open keeps both. If an operator sets the sequence back without a `TRUNCATE`, events wait for up to a minute, and may then be out of order.
+One stuck event keeps the cursor for retries where it is, and a transaction that has added an event and stays open keeps both. If an operator sets the sequence back without a `TRUNCATE`, and the relay does not see that ([sql-9002](bugs/sql-9002-events-waited-after-a-sequence-was-set-back.md)), events wait for up to a minute, and may then be out of order.

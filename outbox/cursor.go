@@ -21,8 +21,11 @@ const (
 	cursorStride = 4 * pageSize // the least that is worth a move
 	maxLeftOut   = 2000         // lines
 
-	// A number could be given out again if an operator sets the sequence back. So the start is searched that often.
-	recheckInterval = time.Minute
+	// A number could be given out again if an operator sets the sequence back. Each pass asks for the last one that was given.
+	// But the role may not see it, or it may have risen again by then. So the start is also searched this often.
+	recheckInterval   = time.Minute
+	postgresLastGiven = `(SELECT CASE WHEN has_sequence_privilege(name, 'SELECT, USAGE') THEN coalesce(pg_sequence_last_value(name::regclass), 0) END
+		FROM pg_get_serial_sequence('keelwright_outbox', 'seq') AS name)`
 
 	// postgresTable changes with anything else that could do that.
 	postgresTable   = `concat(extract(epoch FROM pg_postmaster_start_time()), ' ', pg_relation_filepath('keelwright_outbox'))`
@@ -55,14 +58,14 @@ type cursor struct {
 // views returns those for retries, and for events of lines that have not failed.
 func (r *relay) views(ctx context.Context, s session) (all, fresh view, err error) {
 	c := &r.cursor
-	var top sql.NullInt64
+	var top, lastGiven sql.NullInt64
 	var table string
-	err = s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error { return rows.Scan(&top, &table) },
-		fmt.Sprintf(`SELECT MAX(seq), %s FROM keelwright_outbox WHERE seq > %d`, s.table, c.gone))
+	err = s.scan(ctx, sql.LevelReadCommitted, func(rows *sql.Rows) error { return rows.Scan(&top, &table, &lastGiven) },
+		fmt.Sprintf(`SELECT MAX(seq), %s, %s FROM keelwright_outbox WHERE seq > %d`, s.table, s.lastGiven, c.gone))
 	if err != nil {
 		return all, fresh, err
 	}
-	if table != c.table {
+	if table != c.table || lastGiven.Valid && lastGiven.Int64 < max(c.decided, c.next) {
 		*c = cursor{table: table, checked: time.Now()}
 	}
 	leftOut := map[line][2]string{}

@@ -105,6 +105,32 @@ func TestARelaysPollsPassOverDeletedAndStuckEventsInPostgreSQL(t *testing.T) {
 	}
 }
 
+// A script that sets every sequence to its table's highest number does this to an empty outbox.
+func TestAnEventIsSentSoonAfterItsSequenceWasSetBack(t *testing.T) {
+	t.Parallel()
+	server, err := localdb.New(localdb.Postgres, "autovacuum=off")
+	check(t, err)
+	t.Cleanup(func() { check(t, server.CloseOrKeep(t.Failed())) })
+	check(t, server.Create("billing"))
+	db, err := server.Open("billing")
+	check(t, err)
+	defer db.Close()
+	box, err := outbox.OpenAs(t.Context(), db, "billing")
+	check(t, err)
+	_, err = db.Exec(`SELECT setval('keelwright_outbox_seq_seq', $1)`, backlog)
+	check(t, err)
+	var b broker
+	defer relay(box, b.publish)()
+	for n := range 3 { // so that the cursor has moved
+		add(t, db, box, outbox.Event{Topic: "booked", Key: "before"})
+		b.await(t, "before", n+1, 30*time.Second)
+	}
+	_, err = db.Exec(`SELECT setval('keelwright_outbox_seq_seq', 1)`)
+	check(t, err)
+	add(t, db, box, outbox.Event{Topic: "booked", Key: "after"})
+	b.await(t, "after", 1, 30*time.Second)
+}
+
 // awaitCheapPolls fails unless there comes a time at which a search of the outbox reads, on average, little of the backlog.
 func awaitCheapPolls(t *testing.T, db *sql.DB, box *outbox.Outbox, b *bulkBroker) {
 	var scans, read [2]int64
