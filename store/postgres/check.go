@@ -38,10 +38,11 @@ func checkAll(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // missingGrants gives one for each privilege that the role lacks on the store's tables. It leaves out those that the store never uses.
+// If $2 is true, it asks instead for what blank tables need.
 const missingGrants = `SELECT format('GRANT %s ON %I.%I TO %I;', string_agg(privilege, ', '), current_schema(), relname, current_user)
 	FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace AND nspname = current_schema(),
-		unnest(CASE relname WHEN 'keelwright_format' THEN '{SELECT}' WHEN 'keelwright_clock' THEN '{SELECT,UPDATE}'
-			WHEN 'keelwright_floor' THEN '{SELECT,INSERT,UPDATE}' ELSE '{SELECT,INSERT,UPDATE,DELETE}' END::text[]) AS privilege
+		unnest(CASE WHEN $2 THEN '{INSERT}' WHEN relname = 'keelwright_format' THEN '{SELECT}' WHEN relname = 'keelwright_clock' THEN '{SELECT,UPDATE}'
+			WHEN relname = 'keelwright_floor' THEN '{SELECT,INSERT,UPDATE}' ELSE '{SELECT,INSERT,UPDATE,DELETE}' END::text[]) AS privilege
 	WHERE relname = ANY ($1::text[]) AND NOT has_table_privilege(pg_class.oid, privilege) GROUP BY relname ORDER BY relname`
 
 // checkTables fails unless the role can use the store's tables, or make them.
@@ -62,14 +63,21 @@ func checkTables(ctx context.Context, conn *pgx.Conn) error {
 	case !made:
 		return nil
 	}
-	rows, _ := conn.Query(ctx, missingGrants, sqlstore.TablesOf(Schema))
+	if err := checkGrants(ctx, conn, false); err != nil {
+		return err
+	}
+	if isBlank, err := checkFormat(ctx, conn); !isBlank {
+		return err
+	}
+	return checkGrants(ctx, conn, true)
+}
+
+func checkGrants(ctx context.Context, conn *pgx.Conn, isBlank bool) error {
+	rows, _ := conn.Query(ctx, missingGrants, sqlstore.TablesOf(Schema), isBlank)
 	grants, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if len(grants) > 0 {
 		return fmt.Errorf("the role may not use all of the store's tables:\n\t%s", strings.Join(grants, "\n\t"))
-	} else if err != nil {
-		return err
 	}
-	_, err = checkFormat(ctx, conn)
 	return err
 }
 

@@ -40,5 +40,11 @@ func TestCheckAndOpenNameAllThatIsMissingAtOnce(t *testing.T) {
 	_, grants, _ := strings.Cut(fmt.Sprint(want("keelwright_fence", "keelwright_claim", "GRANT UPDATE, DELETE ON")), "\n")
 	db.Do(grants)
 	sqltest.Check(t, postgres.Check(ctx, db.DSN))
+
+	// Blank tables need their first rows.
+	db.Do(`TRUNCATE keelwright_format, keelwright_clock`, `REVOKE INSERT ON keelwright_format, keelwright_clock FROM `+localdb.ServiceUser)
+	_, grants, _ = strings.Cut(fmt.Sprint(want("keelwright_format", "keelwright_clock", "GRANT INSERT ON")), "\n")
+	db.Do(grants)
+	sqltest.Check(t, postgres.Check(ctx, db.DSN))
 	db.Store()
 }
