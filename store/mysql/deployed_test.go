@@ -138,6 +138,17 @@ func TestWithoutDisabledEnginesNoWriteSurvivesAnAbort(t *testing.T) {
 	wantRefusal(t, db.DSN, "disabled_storage_engines = ARCHIVE")
 }
 
+// The server allows a temporary table of any engine, and warns that it cannot undo a write to it.
+func TestATemporaryTableNeedsNoRepair(t *testing.T) {
+	onlyMySQL(t, "enforce_gtid_consistency")
+	db := dialect.Apart(t, asManaged...).Database(t)
+	err := open(t, db.DSN, runLines).Prepare(t.Context(), sqltest.Request(1,
+		"CREATE TEMPORARY TABLE notes (n INT) ENGINE = MEMORY\nINSERT INTO notes VALUES (1)\nSELECT missing FROM notes"))
+	if wantError(t, err, "Unknown column"); errors.Is(err, mysql.ErrNotUndone) {
+		t.Errorf("Prepare = %v", err)
+	}
+}
+
 // The plugin comes when the statement is on its way. It has no standby, so the server gives up waiting and reports success.
 func TestAPluginThatComesAtTheLastMomentIsNoticed(t *testing.T) {
 	onlyMySQL(t, "plugin for that")

@@ -128,14 +128,18 @@ func (t *transaction) checkWritten(ctx context.Context) error {
 	return errors.Join(err, refusal)
 }
 
-// incompleteRollback is the number of the server's warning that it could not undo everything.
-const incompleteRollback = 1196
+// These are the numbers of the server's warnings that it could not undo a write, and the making of a temporary table.
+const incompleteRollback, temporaryKept = 1196, 1751
 
-// checkUndone follows a rollback.
+// checkUndone follows a rollback. MySQL allows a write to a temporary table of any engine, and gives the same warning for it.
+// That table goes with its session.
 func checkUndone(ctx context.Context, conn *sql.Conn, part keelwright.Part) error {
 	kept, err := hasWarning(ctx, conn, incompleteRollback)
 	if !kept {
 		return err
+	}
+	if isTemporary, _ := hasWarning(ctx, conn, temporaryKept); isTemporary { // after a failure, the first warning stands
+		return nil
 	}
 	slog.ErrorContext(ctx, "keelwright: an aborted part was not wholly undone", "tx", part.Tx, "service", part.Service, "error", ErrNotUndone)
 	return ErrNotUndone
