@@ -969,3 +969,9 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [time-8101](time-8101-saved-transactions-came-in-waves.md) | Under overload, saved transactions came in ever larger waves | fixed |
 | [time-8102](time-8102-lookups-that-were-put-off-went-at-once.md) | Lookups that had been put off all went at once | fixed |
 | [core-8201](core-8201-a-prepare-that-outlasts-the-retention.md) | A prepare that is delayed for longer than the retention can need an operator | open |
+| [sql-9001](sql-9001-a-relay-behind-a-pooler-missed-its-standby.md) | A relay behind a pooler could not reach the synchronous standby | fixed |
+| [sql-9002](sql-9002-events-waited-after-a-sequence-was-set-back.md) | Events waited for up to a minute after the outbox's sequence was set back | fixed |
+| [sql-9003](sql-9003-a-check-passed-tables-that-did-not-open.md) | `database check` passed blank tables that did not open | fixed |
+| [sql-9004](sql-9004-a-temporary-table-was-called-damage.md) | In MySQL, an abort asked for the repair of a temporary table | fixed |
+| [sql-9005](sql-9005-a-deferred-trigger-takes-a-role-through-a-pooler.md) | Through a pooler, a part whose deferred trigger takes a role stays held | open |
+| [sql-9006](sql-9006-a-malformed-connection-string-shows-its-password.md) | The error for a malformed connection string can show its password | a limit |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -149,6 +150,17 @@ func TestAPartThatEndsUnderAnotherRoleIsRefusedThroughAPooler(t *testing.T) {
 	}
 	control := sqltest.Request(2, `SET LOCAL ROLE clerk; SET LOCAL ROLE NONE`)
 	sqltest.Check(t, errors.Join(store.Prepare(t.Context(), control), store.Commit(t.Context(), control.Part)))
+}
+
+func TestAPartWhoseDeferredTriggerTakesARoleCanBeAbortedThroughAPooler(t *testing.T) {
+	knownbug.Fails(t, "sql-9005")
+	db, ctx, req := bouncing(t).AsService().Database(t), t.Context(), sqltest.Request(1, "k")
+	db.Do(`CREATE ROLE clerk`, `GRANT clerk TO `+localdb.ServiceUser,
+		`CREATE FUNCTION as_clerk() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET LOCAL ROLE clerk; RETURN NULL; END $$`,
+		`CREATE CONSTRAINT TRIGGER late AFTER INSERT ON counts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION as_clerk()`)
+	store := open(t, db.DSN, count)
+	_ = store.Prepare(ctx, req) // either vote would do
+	sqltest.Check(t, store.Abort(ctx, req.Part))
 }
 
 func TestJoinedCallsThroughAPoolerKeepTheirTenantsAndLoseNoSetting(t *testing.T) {
