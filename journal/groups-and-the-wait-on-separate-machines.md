@@ -62,6 +62,22 @@ A connect took 1.3 to 2.2 ms, so the yardstick's p99 was about nine round trips 
 One more round trip, among the acceptors, would give 1.5 times. **We suspect [coalescing](gathering.md) of the rest.** One acceptor coordinated 99.8% of the bookings in every run, so it was on, though no service's machine was over 26% busy.
 A process calls its machine short of CPU from the number of runnable threads, which it samples only when it has been woken, and the tunnels' jitter passes for a queue. The yardstick has the same link, and we did not record whether it coalesced too. Nothing was run with it off.
 
+### Without the needless hold
+
+At `60a449bf` a machine counts as short of CPU only if its CPUs have also been 40% in use, by `/proc/uptime`.
+**Does that stop the coalescing on such machines, and what does it gain?** One machine can hardly say, since its round trips have little jitter while it is idle. So we ran 13 machines of the same sizes again, at 5% loss, for 10 core-hours.
+
+| build | p50 of each run, ms | p99, ms | stolen from all, % |
+| --- | --- | --- | --- |
+| before | 84.9, 30.1, 60.6 | 228, 128, 347 | 29, 17, 19 |
+| with that rule | 61.3, 26.2, 29.7 | 1,406 with 0.9% failed, 136, 139 | 19, 17, 20 |
+| `2pc` | 61.6, 16.2, 15.4 | 162, 439, 70 | 15, 13, 11 |
+
+**They answer nothing.** We had not screened these machines, and their hosts took up to 72% of one. Stolen time counts as use, so one acceptor still coordinated nearly everything. No run had a violation.
+
+On one machine of 32 cores at 3,000 a second, which was 70 to 76% idle, four alternating runs had p50s of 3.9, 4.3, 3.0 and 2.7 ms before, and 3.3, 3.4, 2.8 and 3.0 with the rule. That may be a gain when the host is slow, and it is too little to keep a second gauge for.
+The rule was left out, and the question stays open for screened machines.
+
 ## A million a second
 
 It was not run. At this MTU a group of these small machines carries about 2,000 bookings a second from 400 processes, and the lab's merge would need 60 GB of disk on one machine for a minute's history.

@@ -48,3 +48,18 @@ These took turns within six runs of 45 s, for a quarter of a second at a time, a
 The last row spoilt the trial. It raised the hold, which then took seconds to fall, so every other row is about 3 ms too slow and differences under 1 ms mean little. A variant that can overload the system needs runs of its own.
 
 **What follows.** Whatever takes CPU makes the tail longer, even if it shortens a wait: 7% of the machine cost 10 ms. Loss is not what sets the p99. So only less work helps, and most of all in the state machine.
+
+## Fewer collections
+
+At `c0e8d4a3` an acceptor with 32 threads allocates 384 MiB between collections, and not 96. That build also has [another trial](groups-and-the-wait-on-separate-machines.md#without-the-needless-hold). It ran in turn with `fa09dc3f`, for 25 s.
+
+| build | stolen, % | p50, ms | p99, ms | CPU, µs | an acceptor's memory, MB |
+| --- | --: | --: | --: | --: | --: |
+| `fa09dc3f` | 8.6 | 12.3 | 69.1 | 752 | 445 |
+| | 0.2 | 7.8 | 12.5 | 792 | 531 |
+| | 0.1 | 7.6 | 11.3 | 791 | 429 |
+| `c0e8d4a3` | 0.4 | 8.7 | 14.9 | 809 | 686 |
+| | 0.2 | 8.0 | 12.6 | 810 | 687 |
+| | 6.5 | 10.5 | 20.9 | 779 | 694 |
+
+It gained nothing that shows, for half as much memory again, and was left out. [Runs](runs.md) had already cut the garbage, and we had expected too much of what was left.
