@@ -1,6 +1,6 @@
 # The audit's findings and runs
 
-[The audit](../docs/internals/audit.md) describes the method and the rules.
+[The audit](../verify/audit/README.md) describes the method and the rules.
 
 ## Findings
 
@@ -31,7 +31,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
    were taken for a majority (`rotation`, seed 3321299254 at 85ad717; seven runs of seven). *Fixed* by 026b2e6.
 9. **A lookup gets no answer while an acceptor is away, if the transaction's first service does not exist** (`long-absence`, seed 1100175406
    at 94b9254; `minority-5`, seed 1948831348 at 0007ed9). No lock is held. The guarantees list this wait, but 42e4503 answered. *Not fixed:* P4 does not
-   cover it, so the audit now [excuses and counts it](../docs/internals/audit.md#method).
+   cover it, so the audit now [excuses and counts it](../verify/audit/README.md#method).
 10. **A transaction was decided 5.35 s after it began,** when neither service voted and an acceptor was paused at 2.55 s
     (`agent-resubmission`, seed 2617278153 at 0007ed9). No timer was more than 12 ms late. *Fixed* by f950824, and not seen in the last run.
 11. **The agent left a repeated `Submit` unanswered for 37 s,** after the first was given up, while an acceptor and the first service were down
@@ -228,7 +228,7 @@ unless someone contradicted it: 108 transactions got two outcomes (commit dafe83
 A hung handler's lock counts as held until another transaction takes its key. With `Evict` withheld from the stores, `hung` and
 `sql-hung` reported all 40 such locks, each held for 10 s (seeds 1352935674 and 1756679835).
 
-The scenarios in [the first table](../docs/internals/audit.md#method) were also run against 42e4503, from before participants stood in for an acceptor, with the audit's own store and
+The scenarios in [the first table](../verify/audit/README.md#method) were also run against 42e4503, from before participants stood in for an acceptor, with the audit's own store and
 endpoints as they were then. All but `sql-flipped-bit` and `vandal` failed there. (`vandal` ran only with three and five acceptors on the
 default stores, and `moving-disk` waited 35 s for an old disk, since `status` could not yet show when it had caught up.) With three acceptors:
 
@@ -320,7 +320,7 @@ A scenario that changed a column's type under the libraries did not show lang-2 
 ### After those bugs were fixed
 
 All 36 new scenarios, and eleven of the older ones, were run once or more on commits up to 2eb5e1b, while the fixes were going in. They had five cores of a busy machine, and those without a
-database ran at 200 or 300 transactions a second. This was not the whole audit. [The list](../docs/internals/promises.md) has the promises by id.
+database ran at 200 or 300 transactions a second. This was not the whole audit. [The list](../verify/audit/promises.md) has the promises by id.
 
 | promises | result |
 | --- | --- |
@@ -930,7 +930,7 @@ Starvation is inferred from the machine's figures in each report. `groups`, `sql
 
 ## Changes to the checkers
 
-Before the run at fa0fb13f, the audit was ported to [the operator's word](store-identity.md) and [the wait after a majority's restart](silence-is-not-an-abort.md). [The list of promises](../docs/internals/promises.md#what-is-excused) says what those excuse.
+Before the run at fa0fb13f, the audit was ported to [the operator's word](store-identity.md) and [the wait after a majority's restart](silence-is-not-an-abort.md). [The list of promises](../verify/audit/promises.md#what-is-excused) says what those excuse.
 A first port had given each restored store its generation in advance, and so could not see one that was served without it. The rig's operator now gives it only when asked.
 Threaded Python moved to gunicorn. A copy of a store may now report a part as lost, since that is how it is refused (`copied-store`, seed 3328397417). D6 became stricter: a late witness no longer excuses a split.
 

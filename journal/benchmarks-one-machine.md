@@ -217,7 +217,7 @@ The machines were 32-core AMD EPYC virtual machines that ran nothing else, on ho
 Their kernel left about a fifth of the cores idle even with threads waiting. Every run had a fresh seed and its whole history was checked; none on this page had a violation.
 Old and new code ran in turn on the same machine. The lab sets no `GOGC`, `GOMAXPROCS` or pinning.
 
-Times are in milliseconds, CPU is in µs for each booking, and the terms are [the lab's](../docs/internals/lab.md). A cell lists its runs in order. ∞ is a percentile that lands on a failed booking.
+Times are in milliseconds, CPU is in µs for each booking, and the terms are [the lab's](../verify/lab/README.md). A cell lists its runs in order. ∞ is a percentile that lands on a failed booking.
 `harborline`'s disks are **modelled**, unless it says otherwise.
 
 ## Targets

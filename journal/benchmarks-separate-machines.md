@@ -75,7 +75,7 @@ A prototype had a p99 of 49 to 53 ms on another set of machines, and was not run
 **Power loss.** In one more run of `0648242`, all three acceptors lost power 10 s in, with whatever they had not synced, and were started again 3.4 s later. Every promise held in 666,395 transactions, of which
 2,635 were also looked up. Nothing committed for 4.2 s, and 117,255 bookings were refused, which is 16%. None timed out or ended unknown. What was pending settled within 2.1 s of the acceptors' return.
 
-To repeat these, follow [the lab's guide](../docs/internals/lab.md#on-separate-machines) with:
+To repeat these, follow [the lab's guide](../verify/lab/README.md#on-separate-machines) with:
 
     keelwright-lab prepare scenarios/harborline.toml --out run --set cluster.disk=shared --set duration=24s \
         --acceptors $ADDRESSES_OF_MACHINES_0_TO_2 --services-on 3-22 --clients-on 23-26
@@ -285,7 +285,7 @@ the unlisted ones. The runs on the later commit were checked that way from the s
 
 ## To repeat it
 
-[The lab's guide](../docs/internals/lab.md#on-separate-machines) explains the commands. For eight groups:
+[The lab's guide](../verify/lab/README.md#on-separate-machines) explains the commands. For eight groups:
 
     # On every machine, if the network loses nothing itself.
     tc qdisc add dev eth0 root netem loss 5%

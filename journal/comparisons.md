@@ -1,6 +1,6 @@
 # Comparisons
 
-Keelwright (`ac10a01`) against its own first version (`8ec046c`, "baseline" in the tables and plots), the two [2PC baselines](../docs/internals/lab.md#baselines), and the designs that lost.
+Keelwright (`ac10a01`) against its own first version (`8ec046c`, "baseline" in the tables and plots), the two [2PC baselines](../verify/lab/README.md#baselines), and the designs that lost.
 [Benchmarks](benchmarks-one-machine.md) has the figures against our targets.
 
 The machine is an otherwise idle virtual one: 32 AMD EPYC cores, 125 GB, Linux 6.18, ext4 with a sync of 0.13 ms, Go 1.26.8.
@@ -16,7 +16,7 @@ more figures for each run, with the CPU seconds stolen during it (`steal_s`) and
 
 `2pc` has Keelwright's transport, log, worker pool and rule for pings, so that the gap between the two is the price of fault tolerance.
 `2pc-etcd` has the worker pool, and can be run with the kernel's least TCP retransmission timeout of 200 ms or with a lower one
-(`cluster.tcp_rto_min`). [The lab's guide](../docs/internals/lab.md#baselines) has the details. The figures below were measured before the 2PC baselines had the
+(`cluster.tcp_rto_min`). [The lab's guide](../verify/lab/README.md#baselines) has the details. The figures below were measured before the 2PC baselines had the
 worker pool and the thrifty link, and with the kernel's timeout.
 
 ## Wait against rate and loss

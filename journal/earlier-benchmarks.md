@@ -9,7 +9,7 @@ Most are from before the participants could stand in for an acceptor; [the last 
 
 The machine is a 32-core Intel Xeon virtual machine with one virtual disk, on which a lone sync takes 0.15 ms. All 27
 processes share it, with encryption on and every sync real. Every run's whole history was checked, and none on this page broke
-a promise unless it says so. Times are in milliseconds, and the terms are [the lab's](../docs/internals/lab.md). Runs lasted 8 s unless
+a promise unless it says so. Times are in milliseconds, and the terms are [the lab's](../verify/lab/README.md). Runs lasted 8 s unless
 another length is given.
 
 The commit is `48376f9`, unless another is named.

@@ -35,7 +35,7 @@ Each of the first five has a test.
 ## A wrong guess
 
 I expected a decline in a joined request to abort the try. It only discards that service's work, and the caller may go on, as after a declined step. But an HTTP caller
-gets no exception, so the status must tell it. The filter answers 409 with the reason, and [the protocol](../docs/reference/agent.md#in-a-service-join) now says so.
+gets no exception, so the status must tell it. The filter answers 409 with the reason, and [the protocol](../sdk/protocol.md#in-a-service-join) now says so.
 
 ## What Debian allows
 

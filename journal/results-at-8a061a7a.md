@@ -22,7 +22,7 @@ Each row is the run with the worst p99 among the commit's runs without †. The 
 | 16 | embedded, one real disk | 30,000 | 7.9 | 17 | | 600 | 0 | 3 | `c934154e` |
 | 16 | reservations in PostgreSQL | 30,000 | 32 | 77 | 79 | 830 | 0 | 2 | `ca985ad` |
 
-[Modelled disks](../docs/internals/lab.md#modelled-disks) give each process a disk of its own. With 16 processes, the worst p99 of three runs was 9.2 ms for plain two-phase commit, which blocks when its coordinator dies,
+[Modelled disks](../verify/lab/README.md#modelled-disks) give each process a disk of its own. With 16 processes, the worst p99 of three runs was 9.2 ms for plain two-phase commit, which blocks when its coordinator dies,
 against our 14.6 (`0513789`). Two-phase commit that logs to etcd failed 3% of bookings at that rate, in one run (`ca985ad`).
 
 ## On separate machines
@@ -35,7 +35,7 @@ Eight groups [committed 260,000 to 380,000](benchmarks-separate-machines.md#one-
 
 ## Targets
 
-Each is judged by its worst run, with or without †. Most had three runs, of 4 to 40 s, and ‡ marks a single one. The scenarios are [the lab's](../docs/internals/lab.md): `harborline` has 400 service processes, and `peak` has 16.
+Each is judged by its worst run, with or without †. Most had three runs, of 4 to 40 s, and ‡ marks a single one. The scenarios are [the lab's](../verify/lab/README.md): `harborline` has 400 service processes, and `peak` has 16.
 
 | scenario | measure | target | worst run | | worst without † | commit |
 | --- | --- | --: | --: | --- | --: | --- |

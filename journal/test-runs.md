@@ -93,7 +93,7 @@ earlier check failed, the system was changed and not the check.
 | d95e367 | The same test got a shorter run of larger lists, and an emptied archive could keep 12.6 MB, and not 3.3. The damage test flipped half as many bytes. | **Restored.** Both workloads run. 6b649bb had already restored the damage test. | `go test ./internal/storage/archive -run 'LevelsOff\|Damage'` |
 
 One rule of the lab was too strict, and has been loosened on purpose. It demanded an answer within 5 s for a client whose round trip the
-scenario had itself made longer than that. [Only that case is excused](../docs/internals/lab.md#what-is-checked), and locks are timed as before.
+scenario had itself made longer than that. [Only that case is excused](../verify/lab/README.md#what-is-checked), and locks are timed as before.
 `go test ./verify/lab/check -run Delayed` shows where the excuse ends, and [the journal](checks-restored.md) has the alternatives.
 
 Someone who wrote none of them has [reviewed these and every other change to a check](review-of-changed-checks.md) since 42e4503.
@@ -101,7 +101,7 @@ Not every verdict is favourable.
 
 ## Checks that were changed after they failed
 
-Each change in this section was reviewed by someone who did not write it. The audit's own are in [audit.md](../docs/internals/audit.md).
+Each change in this section was reviewed by someone who did not write it. The audit's own are in [audit.md](../verify/audit/README.md).
 
 - **9856286, `merge` with a clock that is ahead, is right and no less strict.** It only removes deaths that did not happen, and with
   them the excuses that they gave. It takes the offsets on trust, as before. `TestSeparateMachines` fails without it.

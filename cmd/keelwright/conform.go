@@ -64,7 +64,7 @@ func conformLibraryCommand() *cobra.Command {
 		Use:   "library -- COMMAND...",
 		Short: "Test a library for the agent, as a client, as a participant and in joined calls",
 		Long: `Start a cluster, a private PostgreSQL server and agents, and run a library's test application
-against them and against a client and a service in Go. docs/reference/agent.md describes that application.
+against them and against a client and a service in Go. sdk/protocol.md describes that application.
 The suite adds two arguments to its command, the agent's socket and a port. It kills the
 application and the agent, in single transactions and under load.
 

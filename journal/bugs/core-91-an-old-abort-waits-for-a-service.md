@@ -3,7 +3,7 @@
 **Fixed in part.** The wait for an abort that no store has heard of is the price of an odd group. The needless waits in the last two paragraphs are open, and `TestALookupOfAnAbortIsAnsweredThoughItsEpochWasSpilledBeforeAReplacement` and `TestASuccessorTellsAnAbortFromAfterAReplacementWhileItsServicesAreDown` are expected to fail.
 
 **How it showed.** In a review of 9e38baea. Both services had discarded their parts and gone down, and then a machine was replaced. With every acceptor up, a lookup got no answer.
-[O14](../../docs/internals/promises.md) promises that each such wait ends when all acceptors can talk. No answer is wrong, and no lock waits.
+[O14](../../verify/audit/promises.md) promises that each such wait ends when all acceptors can talk. No answer is wrong, and no lock waits.
 
 **Cause.** It is the cost of [core-9's fix](core-9-a-replaced-machine-changes-an-abort.md): such an abort is told only on a service's word. It lasts for the retention, and a successor of that group asks for every abort that it inherits.
 Those lookups also count against a credential's share of ballots, which is 1,024 a second after a burst of 16,384.

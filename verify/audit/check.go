@@ -14,7 +14,7 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// The promises that the record is held to. docs/internals/promises.md says where each is made.
+// The promises that the record is held to. verify/audit/promises.md says where each is made.
 const (
 	oneOutcome     = "one-outcome"
 	unanimous      = "unanimous"

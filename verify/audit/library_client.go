@@ -20,7 +20,7 @@ import (
 	"github.com/keelwright/keelwright"
 )
 
-// An action is one of a test application's, as docs/reference/agent.md lists them.
+// An action is one of a test application's, as sdk/protocol.md lists them.
 type action map[string]any
 
 func scriptOf(actions ...action) string {

@@ -3,7 +3,7 @@
 // Audit checks Keelwright's promises from outside. It runs the unmodified binary behind a proxy,
 // with clients and participants of its own, hurts them all under load, and holds the record of
 // what they saw to what the documents say. It imports only the public packages, and shares no
-// code with the lab. docs/internals/promises.md lists the promises.
+// code with the lab. verify/audit/promises.md lists the promises.
 //
 //	go run ./verify/audit                      # every scenario, with fresh seeds
 //	go run ./verify/audit -run chaos -seed 42  # the same faults again; the timing will differ

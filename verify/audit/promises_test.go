@@ -12,7 +12,7 @@ import (
 
 // TestTheListOfPromisesNamesWhatChecksThem keeps the list from claiming a check that is not there, or missing a rule.
 func TestTheListOfPromisesNamesWhatChecksThem(t *testing.T) {
-	list, err := os.ReadFile("../../docs/internals/promises.md")
+	list, err := os.ReadFile("promises.md")
 	if err != nil {
 		t.Fatal(err)
 	}

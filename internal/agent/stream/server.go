@@ -1,5 +1,5 @@
 // Package stream is the agent's end of its protocol with a library in another language: lines of JSON on one
-// long-lived connection, with many requests in flight in both directions. docs/reference/agent.md is the specification.
+// long-lived connection, with many requests in flight in both directions. sdk/protocol.md is the specification.
 //
 // It decides nothing about transactions. Each request is a call of the Go SDK. Where the SDK would call the
 // application, in the function of Run or in a handler, it opens a scope instead, and waits for the library

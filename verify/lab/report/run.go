@@ -1,5 +1,5 @@
 // Package report checks every transaction of a run, works out its figures, and writes them as
-// report.json and report.html. docs/internals/lab.md defines a wait, a failure and a bystander.
+// report.json and report.html. verify/lab/README.md defines a wait, a failure and a bystander.
 // A service is under a fault while its process is the target of an event, or in the "from" of a cut that lists only services there.
 package report
 

@@ -1,4 +1,4 @@
-"""The values that applications see, and their forms in the messages of docs/reference/agent.md."""
+"""The values that applications see, and their forms in the messages of sdk/protocol.md."""
 
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Mapping

@@ -1,4 +1,4 @@
-"""What docs/reference/agent.md fixes about messages and headers."""
+"""What sdk/protocol.md fixes about messages and headers."""
 
 from typing import Any, TypeAlias
 
