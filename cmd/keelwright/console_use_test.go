@@ -123,7 +123,7 @@ func TestTheConsoleServesSomebodyWhoIsLookingIntoABooking(t *testing.T) {
 	b.find("order-2")
 	b.until("the last transaction has gone", `document.getElementById("tx-summary").innerText === "Looking…" && !document.getElementById("tx-views").innerText`)
 	searchesHang.Store(false)
-	b.see("tx-summary", "the reefers are full", "order-2")
+	b.see("tx-summary", "the reefers are full", "order-2", "another with this key may have committed")
 
 	// A selection and the focus outlast the redraws, while the list changes and while it is held.
 	b.find(id)

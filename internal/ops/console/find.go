@@ -24,16 +24,16 @@ var shortID = regexp.MustCompile(`^(?:…|\.\.\.)?([0-9a-f]{20,48})$`)
 func (c *Console) find(w http.ResponseWriter, r *http.Request) {
 	text := r.URL.Query().Get("text")
 	if id, err := keelwright.ParseID(strings.TrimSpace(text)); err == nil {
-		c.describe(w, r, id)
+		c.describe(w, r, id, false)
 		return
 	}
 	try := c.findKey(r.Context(), text)
 	if try != nil && try.ID == (keelwright.ID{}) {
-		replyWithVerdict(w, try.ID, admin.Verdict{Outcome: try.Outcome}.Explain(try), nil, try)
+		replyWithVerdict(w, try.ID, admin.Verdict{Outcome: try.Outcome}.Explain(try), nil, try, true)
 	} else if try != nil {
-		c.describe(w, r, try.ID)
+		c.describe(w, r, try.ID, true)
 	} else if id, ok := c.findShort(r.Context(), strings.TrimSpace(text)); ok {
-		c.describe(w, r, id)
+		c.describe(w, r, id, false)
 	} else {
 		http.Error(w, fmt.Sprintf("%.300q is not a transaction id, nor the short id or the idempotency key of a recent try. "+
 			"That does not show that it failed: give its whole id, or ask `keelwright key` about its key.", text), http.StatusNotFound)

@@ -59,11 +59,11 @@ func (c *Console) transaction(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	c.describe(w, r, id)
+	c.describe(w, r, id, false)
 }
 
 // describe answers with all that is known of a transaction.
-func (c *Console) describe(w http.ResponseWriter, r *http.Request, id keelwright.ID) {
+func (c *Console) describe(w http.ResponseWriter, r *http.Request, id keelwright.ID, byKey bool) {
 	if id == (keelwright.ID{}) {
 		http.Error(w, noID, http.StatusNotFound)
 		return
@@ -73,12 +73,15 @@ func (c *Console) describe(w http.ResponseWriter, r *http.Request, id keelwright
 	views := c.client.Transaction(r.Context(), id)
 	found := (<-recent).Find(id)
 	verdict := admin.Conclude(views).Explain(found)
-	replyWithVerdict(w, id, verdict, views, found)
+	replyWithVerdict(w, id, verdict, views, found, byKey)
 }
 
 // replyWithVerdict takes the record of the transaction's try, which may be nil.
-func replyWithVerdict(w http.ResponseWriter, id keelwright.ID, verdict admin.Verdict, views []admin.Answer[admin.Transaction], found *admin.Decided) {
+func replyWithVerdict(w http.ResponseWriter, id keelwright.ID, verdict admin.Verdict, views []admin.Answer[admin.Transaction], found *admin.Decided, byKey bool) {
 	body := map[string]any{"outcome": verdict.Outcome, "cause": verdict.Cause, "service": verdict.Service, "summary": verdict.Summary(), "acceptors": views}
+	if byKey && verdict.Outcome == keelwright.Aborted.String() { // failures are remembered for longer than commits
+		body["summary"] = verdict.Summary() + " That is one try, and another with this key may have committed: ask `keelwright key`."
+	}
 	if id != (keelwright.ID{}) {
 		body["id"] = id
 	}
