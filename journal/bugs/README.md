@@ -911,6 +911,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-9002](lang-9002-a-lazy-relation-ended-the-process.md) | A lazy relation of TypeORM in a handler ended the Node process | fixed |
 | [lang-9003](lang-9003-a-resent-delete-passed-for-unsent.md) | In Java, a `DELETE` that had run passed for one that was never sent | fixed |
 | [lang-9004](lang-9004-a-committed-key-was-shown-as-aborted.md) | The console said only "aborted" of a key that had committed | fixed |
+| [lang-9005](lang-9005-a-handler-under-a-shards-name.md) | A library could serve under a shard's name, and every payload then failed | fixed |
 | [adopt-3](adopt-3-a-deployment-failed-second-calls.md) | A graceful deployment failed transactions that call a service twice | fixed |
 | [adopt-4](adopt-4-status-passed-an-agent-with-no-application.md) | `keelwright status NAME` passed a service whose agent had no application | fixed |
 | [adopt-5](adopt-5-a-decline-was-shown-as-a-fault.md) | A joined handler's decline was shown as a fault | fixed |

@@ -30,7 +30,9 @@ func (c *connection) offer(r *Request) *Error {
 	}
 	for i, service := range r.Services {
 		own, served := c.Service.Services(), false
-		if r.Services[i], served = shard.Among(own, service); !served {
+		if whole := shard.Service(service); whole != service { // under which a library is sent its payloads
+			return malformed("serve %.80q, and not %.80q: every shard's handler has the name of its service", whole, service)
+		} else if r.Services[i], served = shard.Among(own, service); !served {
 			return malformed("the agent's profile is for %q, and not for %.80q", own, service)
 		}
 	}

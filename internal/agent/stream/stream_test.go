@@ -120,6 +120,7 @@ func TestProtocol(t *testing.T) {
 		r = greet(t, yard)
 		r.wantError(r.ask(`{"id":2,"op":"commit"}`), stream.Protocol, "--client")
 		r.wantError(r.ask(`{"id":2,"op":"serve","services":["vessel"]}`), stream.Protocol, `not for "vessel"`)
+		r.wantError(r.ask(`{"id":2,"op":"serve","services":["yard.shard-1"]}`), stream.Protocol, `serve "yard"`)
 		r.wantError(r.ask(`{"id":2,"op":"join","request":"http://yard/"}`), stream.Protocol, "a method, a space")
 	})
 
