@@ -6,6 +6,9 @@
 
 **Cause.** The caller knows only the load balancer's address.
 
+A balancer that hashes `Keelwright-Work` makes it worse after a step, since the acceptors chose that replica and all 64 repeats go to the same other one.
+With two replicas behind HAProxy and no fault, 27 of 46 transactions that made a step and then a joined call needed another try, and 6 failed. Of 139 in the other orders, none failed.
+
 **Not yet tried.** Name the replica's address in the receipt, or have the wrong replica pass the call on.
 
 **Test.** `TestALaterCallFindsItsWorkWhicheverReplicaItReaches` (`verify/e2e/middleware`), for HTTP and both kinds of gRPC call.
