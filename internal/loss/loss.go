@@ -72,6 +72,7 @@ type Question struct {
 	IDs        []api.ID `json:"ids,omitempty"`
 	Parts      []Part   `json:"parts,omitempty"`
 	Page       int      `json:"page,omitempty"`
+	NoStates   bool     `json:"no_states,omitempty"` // with Read, which then needs no reads of each part
 	At         uint32   `json:"at,omitempty"`
 	GiveUp     bool     `json:"give_up,omitempty"` // with Close, if the list has a gap
 	Key        []byte   `json:"key,omitempty"`

@@ -72,7 +72,7 @@ func (h *Host) answer(ctx context.Context, service string, q loss.Question) (a l
 		err = h.savePage(ctx, service, q.Page, q.Parts)
 	case loss.Read:
 		a.Parts, err = h.readPage(service, q.Page)
-		for i := 0; i < len(a.Parts) && err == nil; i++ {
+		for i := 0; i < len(a.Parts) && !q.NoStates && err == nil; i++ {
 			a.Parts[i].State, err = h.stateOf(api.Part{Tx: a.Parts[i].ID, Service: service})
 		}
 	case loss.Close:

@@ -106,13 +106,13 @@ func (o *Operator) checkKeysListed(ctx context.Context, store string, restore lo
 	if !restore.Closed || restore.GaveUp {
 		return fmt.Errorf("it has been restored, and only a complete list from `keelwright lost %s` shows that it has not lost the key", store)
 	}
-	l := &List{Store: store}
-	if _, err := o.read(ctx, l); err != nil {
-		return err
-	} else if slices.ContainsFunc(l.Parts, func(p loss.Part) bool { return p.Client == "" }) {
-		return errors.New("it has been restored, and has lost some commits whose keys no acceptor knew")
+	for page := 0; ; page++ {
+		if a, err := o.ask(ctx, store, loss.Question{Verb: loss.Read, Page: page, NoStates: true}); err != nil || len(a.Parts) == 0 {
+			return err
+		} else if slices.ContainsFunc(a.Parts, func(p loss.Part) bool { return p.Client == "" }) {
+			return errors.New("it has been restored, and has lost some commits whose keys no acceptor knew")
+		}
 	}
-	return nil
 }
 
 // findCopy asks every store about a key that a restored one calls free.
