@@ -86,6 +86,6 @@ So `onLatestDisk`, `OfCommonestDisk` and `OfOneDisk` stay. An emptied disk that 
 
 1. **A member that loses its seat stops voting at once.** The design had it vote on in its old series. So for the seconds until those close, a false suspicion costs as much as a true one.
 2. **A disk is still guessed** for an absent member ([open-18](bugs/open-18-a-series-names-a-dead-disk.md)). See above.
-3. **A spare's word is never taken.** An emptied disk that reaches only spares cannot learn the layout, and waits for a machine that its profile lists. So does a new process. `revoke` therefore lists the spares in the folder's profiles.
+3. **A spare's word is never taken** ([core-9004](bugs/core-9004-an-emptied-disk-cannot-find-spares.md)). An emptied disk that reaches only spares cannot learn the layout, and waits for a machine that its profile lists. So does a new process. `revoke` therefore lists the spares in the folder's profiles.
 4. The simulator uses each spare once. A member that becomes a spare, and the files of a data directory, are tested only with real processes.
 5. The lab's faults do not reach a spare's offers, which use TCP.

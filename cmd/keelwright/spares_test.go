@@ -16,6 +16,7 @@ import (
 	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/issuer"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/server"
 )
@@ -219,4 +220,84 @@ func TestSparesAreRefusedInAnOddGroup(t *testing.T) {
 	s.found(3)
 	s.fails("issue spare d:1 --authority c/authority.toml", why)
 	s.fails("serve --spare -p c/acceptor-0/acceptor.toml", why)
+}
+
+// core-9001.
+func TestReplacingASeatRevokesTheMachineThatHadIt(t *testing.T) {
+	c := newFleetWith(t, 4, "--spare-after 2s")
+	c.ok("issue spare " + c.spare[0] + withAuthority)
+	c.serveSpare(0, "")
+	c.kill(0)
+	c.awaitSeat(0, "spare-0-0")
+	c.serve(0, "")
+	c.kill(1)
+	c.awaitSeat(1, "acceptor-0")
+
+	const replacements = 200
+	for _, moved := range []struct {
+		name                 string
+		seat, machine, place int
+	}{{"acceptor-0", 1, 0, 1}, {"spare-0-0", 0, firstSpare, 2}} {
+		c.kill(moved.machine)
+		replace := fmt.Sprintf("replace c --acceptor %d --with %s", moved.seat, c.spare[moved.place])
+		c.interrupt(replace, "starting")
+		c.run(replacements+moved.seat, fmt.Sprintf("serve -p c/acceptor-%d-replacement-2/acceptor.toml", moved.seat))
+		c.ok(replace, "has caught up")
+		c.awaitCaughtUp()
+
+		c.erase("c/" + moved.name + "/data")
+		c.run(moved.machine, "serve --spare -p c/"+moved.name+"/acceptor.toml")
+		for !strings.Contains(c.logOf(moved.machine), "a member refuses this spare") {
+			if status := c.ok(fleetStatus); strings.Contains(status, moved.name+" waits for a seat") {
+				t.Fatalf("the replaced machine is welcome as a spare:\n%s", status)
+			} else if c.ctx.Err() != nil {
+				t.Fatal(c.logOf(moved.machine))
+			}
+		}
+		c.kill(moved.machine)
+	}
+}
+
+// core-9002 and core-9003.
+func TestAWaitingSparesKeyIsRotatedLikeAnyOther(t *testing.T) {
+	c := newFleetWith(t, 4, "--spare-after 2s")
+	const profile, copied = "c/spare-0-0/acceptor.toml", "c/spare-0-0/next.toml"
+	c.ok("issue spare " + c.spare[0] + withAuthority)
+	c.serveSpare(0, "")
+	c.eventually(fleetStatus, "spare-0-0 waits for a seat")
+
+	if err := os.WriteFile(filepath.Join(c.dir, copied), must(os.ReadFile(filepath.Join(c.dir, profile))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.ok("rotate " + copied + withAuthority)
+	c.fails("revoke --replaced"+withAuthority, "spare/spare-0-0 still uses its old key")
+	if err := os.Rename(filepath.Join(c.dir, copied), filepath.Join(c.dir, profile)); err != nil {
+		t.Fatal(err)
+	}
+	c.eventually("revoke --replaced"+withAuthority, "saved by acceptors 0, 1, 2, 3")
+
+	c.kill(0)
+	c.awaitSeat(0, "spare-0-0")
+	if status := c.ok(fleetStatus); strings.Contains(status, "revoked") {
+		t.Errorf("the spare took its seat with its old key:\n%s", status)
+	}
+}
+
+func TestAnEmptiedDiskJoinsAMajorityOfSpares(t *testing.T) {
+	knownbug.Fails(t, "core-9004")
+	c := newFleetWith(t, 4, "--spare-after 2s")
+	for n := range 3 {
+		c.ok("issue spare " + c.spare[n] + withAuthority)
+		c.serveSpare(n, "")
+		c.kill(n)
+		c.awaitSeat(n, fmt.Sprint("spare-0-", n))
+	}
+	c.kill(3)
+	c.erase("c/acceptor-3/data")
+	c.run(3, "serve --spare -p c/acceptor-3/acceptor.toml")
+	for !strings.Contains(c.logOf(3), "msg=serving") {
+		if time.Sleep(50 * time.Millisecond); strings.Contains(c.logOf(3), "no member of the group answers") || c.ctx.Err() != nil {
+			t.Fatal(c.logOf(3))
+		}
+	}
 }

@@ -31,7 +31,7 @@ func (c *callers) forget(address string) {
 	delete(c.open, address)
 }
 
-// InUse lists the credentials of the admins who are connected, but for the authority's own envoys.
+// InUse lists the credentials of the admins and the waiting spares who are connected, but for the authority's own envoys.
 func (l *Listener) InUse() []pki.Credential {
 	l.callers.mu.Lock()
 	defer l.callers.mu.Unlock()

@@ -52,8 +52,10 @@ func adminsOnly(keyring *config.Keyring, open *callers, next http.Handler) http.
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
-		if role == pki.RoleAdmin {
+		if role == pki.RoleAdmin || r.URL.Path == sparePath { // a spare that waits has no session that would show its key
 			open.note(r.RemoteAddr, credential)
+		}
+		if role == pki.RoleAdmin {
 			keepConnection(r.Context())
 		}
 		trust, _ := keyring.Trust()

@@ -62,6 +62,20 @@ func (a *Authority) SparesOf(g protocol.GroupID) (holders []string) {
 	return holders
 }
 
+// RevokeSeated revokes the machine that a group has given a seat to, whatever name it was made under.
+// If a later machine has that name, the earlier was revoked then.
+func (a *Authority) RevokeSeated(seat Acceptor) error {
+	for _, issue := range a.Issued {
+		role, name, _ := strings.Cut(issue.Holder, "/")
+		m := pki.Machine{Name: name, Generation: issue.Generation}
+		id := m.Identity()
+		if _, has := givenTo([]Acceptor{seat}, m); has && role == id.Role.String() && (id.Role == pki.RoleSpare || m.Generation == a.LastGeneration(id.Acceptor)) {
+			return a.Revoke(slices.Concat(a.keysOf(issue.Holder), a.CurrentTerms(issue.Holder), a.HolderIDs(issue.Holder))...)
+		}
+	}
+	return nil
+}
+
 func groupOf(m pki.Machine) protocol.GroupID {
 	return protocol.AcceptorID(m.Identity().Acceptor).Group()
 }

@@ -978,3 +978,8 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-9004](sql-9004-a-temporary-table-was-called-damage.md) | In MySQL, an abort asked for the repair of a temporary table | fixed |
 | [sql-9005](sql-9005-a-deferred-trigger-takes-a-role-through-a-pooler.md) | Through a pooler, a part whose deferred trigger takes a role stays held | open |
 | [sql-9006](sql-9006-a-malformed-connection-string-shows-its-password.md) | The error for a malformed connection string can show its password | a limit |
+| [core-9001](core-9001-replace-left-a-spares-key-valid.md) | `replace` did not revoke a machine that the group had given the seat to | fixed |
+| [core-9002](core-9002-a-waiting-spares-key-seemed-unused.md) | A waiting spare's key seemed not to be in use | fixed |
+| [core-9003](core-9003-a-seat-was-taken-with-a-revoked-key.md) | A machine took a seat with the key that it had started with | fixed |
+| [core-9004](core-9004-an-emptied-disk-cannot-find-spares.md) | An emptied disk cannot join a group whose other members are all spares | open |
+| [core-9005](core-9005-a-half-agreed-change-holds-up-the-next.md) | A change of seat that is half agreed can keep a dead member's seat empty | open |
