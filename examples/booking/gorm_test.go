@@ -72,6 +72,13 @@ func shippers(db *gorm.DB) (text string) {
 	return text
 }
 
+// awaitRollback returns once aborted work has let go of its first row. Run does not wait for that, and useGORM would
+// take a conflict with it for a result.
+func awaitRollback(db *gorm.DB) {
+	tx := db.Begin()
+	do(errors.Join(tx.Create(&Shipper{Name: "ada"}).Error, tx.Rollback().Error))
+}
+
 // The same code runs on GORM's own driver, and then inside a transaction that aborts and one that commits.
 func TestGORMCannotTellTheDifference(t *testing.T) {
 	t.Parallel()
@@ -96,6 +103,9 @@ func TestGORMCannotTellTheDifference(t *testing.T) {
 					}, keelwright.ReadYourWrites())
 					if got := shippers(joining); !errors.Is(err, verdict) || verdict == nil && got != shippers(plain) || verdict != nil && got != "" {
 						t.Fatalf("after Run = %v, the database has\n%s", err, got)
+					}
+					if verdict != nil {
+						awaitRollback(joining)
 					}
 				}
 			}
