@@ -185,6 +185,10 @@ func TestNoPartReadsTheCatalog(t *testing.T) {
 			if got := readings(part, 20); got != 0 {
 				t.Errorf("twenty parts read the catalog %d times", got)
 			}
+			// Each session looks for the plugins once, as it is set up.
+			if again := db.Number(`SELECT COUNT(*) - COUNT(DISTINCT thread_id) FROM mysql.general_log WHERE argument RLIKE '_schema[.]plugins'`); again != 0 {
+				t.Errorf("sessions read the list of plugins again %d times", again)
+			}
 		})
 	}
 }

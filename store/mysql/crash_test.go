@@ -79,7 +79,17 @@ func aCrashLosesNoVote(t *testing.T, dialect *sqltest.Dialect) {
 
 // The server is killed while votes and outcomes are at every stage. The binary log is small, so that some crashes meet a new file.
 func TestCrashesInMidCommitLoseNoVoteAndUndoNoOutcome(t *testing.T) {
-	db, ctx := dialect.Apart(t, "log_bin=binlog", "sync_binlog=1", "max_binlog_size=65536").Database(t), t.Context()
+	crashInMidCommit(t)
+}
+
+// That is the server's default, which the store accepts. The other tests have it off, as the guide advises.
+func TestCrashesInMidCommitLoseNothingWhenCommitsAreOrdered(t *testing.T) {
+	onlyMySQL(t, "binlog_order_commits")
+	crashInMidCommit(t, "binlog_order_commits=ON")
+}
+
+func crashInMidCommit(t *testing.T, settings ...string) {
+	db, ctx := dialect.Apart(t, append(settings, "log_bin=binlog", "sync_binlog=1", "max_binlog_size=65536")...).Database(t), t.Context()
 	var next atomic.Uint32
 	var commits atomic.Int64
 	clerk := asUser(db, "clerk", requiredGrants(db)...)
