@@ -15,6 +15,8 @@ It repeats at 16 calls a second with `binlog_group_commit_sync_delay = 250000`. 
 
 Without the delay, those faults held no lock for over 1.5 s.
 
+A MySQL that is [short of CPU](../recorded-runs-since-6240f1a8.md#the-two-late-runs) also held parts for over 6 s after faults, once with six acceptors. That may have another cause.
+
 **Cause,** in part. With no standby, each inspection ends by updating row 0 of `keelwright_flush` (`durably`, in `store/mysql/standby.go`). That row is locked until its sync ends, so flushes cannot share one.
 About eight waited at once, and one took 1.8 s. A wait of over a second fails with error 1205, and the inspection or the writing of marks starts again. The row is not the whole cause, as the last line shows, and the rest has not been traced.
 It may be the price of a store that stands in ([check-40](check-40-slow-stores-stand-in-too-late.md)), with several syncs for each answer.
