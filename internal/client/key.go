@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -42,15 +43,22 @@ func (p *plan) checkKey() error {
 	} else if !p.keyed {
 		return nil
 	}
-	if len(p.key) == 0 || len(p.key) > MaxKeyBytes {
-		return fmt.Errorf("%w: an idempotency key has 1 to %d bytes, and this one has %d", api.ErrInvalid, MaxKeyBytes, len(p.key))
+	if !p.isRepair() {
+		return checkKeyAt(p.keyService, p.key)
 	}
-	if err := pki.CheckServiceName(p.keyService); err != nil {
+	repair, err := loss.ParseRepair(p.key)
+	if err == nil && repair.Key != "" {
+		err = checkKeyAt(repair.KeyService, repair.Key)
+	}
+	return cmp.Or(err, checkKeyAt(p.keyService, loss.RepairKey(repair.Lost)))
+}
+
+func checkKeyAt(service, key string) error {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return fmt.Errorf("%w: an idempotency key has 1 to %d bytes, and this one has %d", api.ErrInvalid, MaxKeyBytes, len(key))
+	}
+	if err := pki.CheckServiceName(service); err != nil {
 		return fmt.Errorf("%w: %w", api.ErrInvalid, err)
-	}
-	if p.isRepair() {
-		_, err := loss.Repaired(p.key)
-		return err
 	}
 	return nil
 }

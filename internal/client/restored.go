@@ -17,6 +17,16 @@ import (
 // Repair is described at the root package's.
 func Repair(service string, lost api.ID) TxOption { return Key(service, loss.RepairKey(lost)) }
 
+// RepairKeyed is described at the root package's.
+func RepairKeyed(service string, lost api.ID, keyService, key string) TxOption {
+	return Key(service, loss.RepairKey(lost)+loss.Keyed+keyService+"/"+key)
+}
+
+// RepairUnkeyed is described at the root package's.
+func RepairUnkeyed(service string, lost api.ID) TxOption {
+	return Key(service, loss.RepairKey(lost)+loss.Unkeyed)
+}
+
 // isRepair is true of a key that belongs to one store, and to no slot or client.
 func (p *plan) isRepair() bool { return p.keyed && loss.IsRepair(p.key) }
 

@@ -9,6 +9,7 @@
 package loss
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -23,15 +24,39 @@ func RepairKey(lost api.ID) string { return repairPrefix + lost.String() }
 // IsRepair reports whether a key is meant as one of those.
 func IsRepair(key string) bool { return strings.HasPrefix(key, repairPrefix) }
 
-// Repaired is the inverse of [RepairKey].
-func Repaired(key string) (api.ID, error) { return api.ParseID(strings.TrimPrefix(key, repairPrefix)) }
+// A repair's key may end in one of these, which states what key the lost transaction had. The second is followed by SERVICE/KEY.
+const Unkeyed, Keyed = "/unkeyed", "/keyed/"
+
+// A Repair is what a repair's key says.
+type Repair struct {
+	Lost            api.ID
+	Stated          bool // whether the lost transaction had a key
+	KeyService, Key string
+}
+
+// ParseRepair reads a [RepairKey], with any statement that follows it.
+func ParseRepair(key string) (r Repair, err error) {
+	id, _, stated := strings.Cut(strings.TrimPrefix(key, repairPrefix), "/")
+	if r.Lost, err = api.ParseID(id); err != nil {
+		return r, err
+	}
+	statement := strings.TrimPrefix(key, repairPrefix+id)
+	if r.Stated = stated; !stated || statement == Unkeyed {
+		return r, nil
+	}
+	name, keyed := strings.CutPrefix(statement, Keyed)
+	if r.KeyService, r.Key, _ = strings.Cut(name, "/"); !keyed || r.KeyService == "" || r.Key == "" || IsRepair(r.Key) {
+		return r, fmt.Errorf("%w: after its id, a repair's key may have only %s, or %sSERVICE/KEY with the lost transaction's own key", api.ErrInvalid, Unkeyed, Keyed)
+	}
+	return r, nil
+}
 
 // A Part is a commit that a store lacks. Stores keep it in this form.
 type Part struct {
 	ID         api.ID    `json:"id"`
-	Time       time.Time `json:"time,omitzero"` // when its epoch began, which is a little before it committed
-	Client     string    `json:"client,omitempty"`
-	Services   []string  `json:"services"` // all of them, with the one that lacks it
+	Time       time.Time `json:"time,omitzero"`    // when its epoch began, which is a little before it committed
+	Client     string    `json:"client,omitempty"` // if it is empty, no acceptor knew whether there was a key
+	Services   []string  `json:"services"`         // all of them, with the one that lacks it
 	Key        []byte    `json:"key,omitempty"`
 	KeyService string    `json:"key_service,omitempty"`
 	Request    []byte    `json:"request,omitempty"` // the digest by which the key tells a retry from other work

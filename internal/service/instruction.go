@@ -86,7 +86,7 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 		if result, err = h.complete(ctx, work, req, client, in); err != nil {
 			return "", err
 		}
-		if err := keepKeyCopy(ctx, work, req.Part, client, in.KeyCopy); err != nil {
+		if err := h.keepKeyCopy(ctx, work, req.Part, client, in.KeyCopy); err != nil {
 			return "", err
 		}
 		if err := h.keepShardList(ctx, work, req.Part, shards); err != nil {
@@ -142,7 +142,7 @@ func (h *Host) complete(ctx context.Context, work api.Work, req api.Request, cli
 	if lost, is := repairOf(req.Part.Service, in.Key); is {
 		value, _ := api.ResultInVote(result)
 		if err == nil {
-			err = h.completeRepair(ctx, work, lost, client, value, first)
+			err = h.completeRepair(ctx, work, lost, in.Key, client, value, first)
 		}
 		return result, err
 	}
@@ -174,7 +174,7 @@ func (h *Host) Evict(part api.Part) bool {
 // the name of the client. A key is the same for all clients, so that it never commits twice, but its record is that client's.
 func (h *Host) reserve(ctx context.Context, work api.Work, service, key, client string) (kept []byte, taken bool, err error) {
 	if lost, is := repairOf(service, key); is {
-		return h.reserveRepair(ctx, work, lost)
+		return h.reserveRepair(ctx, work, lost, key)
 	}
 	first, record := h.keyClaims(service, key)
 	if err := h.p.sharding.Fence(ctx, work, shard.OfHash(first)); err != nil {

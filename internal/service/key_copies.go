@@ -24,13 +24,30 @@ func (c keyCopy) claimAt(service string) api.ClaimKey {
 	return api.NewClaimKey('c', service, string(c))
 }
 
-// keepKeyCopy leaves alone an earlier copy, which has outlasted its key.
-func keepKeyCopy(ctx context.Context, work api.Work, part api.Part, client string, c keyCopy) error {
+// keepKeyCopy leaves alone an earlier copy, which has outlasted its key. But one that a repair made for a stated key
+// stops the work, since no list had that key, and this may be a retry that looked for copies just before the repair.
+func (h *Host) keepKeyCopy(ctx context.Context, work api.Work, part api.Part, client string, c keyCopy) error {
 	if len(c) == 0 {
 		return nil
 	}
-	_, _, err := work.Claim(ctx, c.claimAt(part.Service), append(part.Tx[:], client...))
+	kept, taken, err := work.Claim(ctx, c.claimAt(part.Service), append(part.Tx[:], client...))
+	if err != nil || !taken || len(kept) < len(api.ID{}) || h.notebook() == nil {
+		return err
+	}
+	entry, listed, err := h.readEntry(api.Part{Tx: api.ID(kept), Service: part.Service})
+	if err == nil && listed && entry.Client == "" {
+		return api.Declined("a repair has applied the work of this key")
+	}
 	return err
+}
+
+// readEntry looks for a part on the list of those that were lost.
+func (h *Host) readEntry(part api.Part) (entry loss.Part, listed bool, err error) {
+	kept, listed, err := h.peek(part.Service, entryKey(part))
+	if listed {
+		err = json.Unmarshal(kept, &entry)
+	}
+	return entry, listed, err
 }
 
 // readKeyCopy returns the id that a key has committed in, and its client if that is known.
@@ -49,11 +66,7 @@ func (h *Host) readKeyCopy(service string, c keyCopy) (id []byte, client string,
 
 // listedKeyHasExpired is for the copy that a list of lost parts has, which like the list is kept for good.
 func (h *Host) listedKeyHasExpired(part api.Part) (bool, error) {
-	kept, found, err := h.peek(part.Service, entryKey(part))
-	var entry loss.Part
-	if found {
-		err = json.Unmarshal(kept, &entry)
-	}
+	entry, _, err := h.readEntry(part)
 	return err == nil && entry.KeyService == part.Service && !entry.Time.IsZero() && !h.p.keepsKeysOf(entry.Time), err
 }
 

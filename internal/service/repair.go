@@ -24,8 +24,34 @@ func repairOf(service, key string) (lost api.Part, is bool) {
 	if !loss.IsRepair(key) {
 		return lost, false
 	}
-	id, err := loss.Repaired(key)
-	return api.Part{Tx: id, Service: service}, err == nil
+	repair, err := loss.ParseRepair(key)
+	return api.Part{Tx: repair.Lost, Service: service}, err == nil
+}
+
+var errKeyUnknown = api.Declined("no acceptor knew if the lost transaction had a key, so a retry may apply it too: use RepairKeyed or RepairUnkeyed, " +
+	"or add " + loss.Keyed + "SERVICE/KEY or " + loss.Unkeyed + " to the repair_key")
+
+// entryToRepair reads a listed entry. Where no acceptor knew its key, the repair's own key must state that.
+func entryToRepair(listed []byte, lost api.Part, key string) (entry loss.Part, err error) {
+	if err := json.Unmarshal(listed, &entry); err != nil || entry.Client != "" {
+		return entry, err
+	}
+	repair, err := loss.ParseRepair(key)
+	keepsKey := func(name string) bool { return shard.Service(name) == shard.Service(repair.KeyService) }
+	switch {
+	case err != nil:
+		return entry, err
+	case !repair.Stated:
+		return entry, errKeyUnknown
+	case repair.Key == "":
+		return entry, nil
+	case !slices.ContainsFunc(entry.Services, keepsKey):
+		return entry, api.Declined(fmt.Sprintf("%s had no part in the lost transaction, so it cannot have kept its key", repair.KeyService))
+	}
+	if entry.Key, entry.KeyService = []byte(repair.Key), repair.KeyService; keepsKey(lost.Service) {
+		entry.KeyService = lost.Service
+	}
+	return entry, nil
 }
 
 // idFor returns the id that a part's handler is told, which in a repair is the lost transaction's.
@@ -40,7 +66,7 @@ func idFor(part api.Part, in steps.Instruction) api.ID {
 func repairRecord(lost api.Part) []byte { return slices.Concat(lost.Tx[:], steps.Record{}.Encode()) }
 
 // reserveRepair is [Host.reserve] for such a key.
-func (h *Host) reserveRepair(ctx context.Context, work api.Work, lost api.Part) (kept []byte, taken bool, err error) {
+func (h *Host) reserveRepair(ctx context.Context, work api.Work, lost api.Part, key string) (kept []byte, taken bool, err error) {
 	done := repairRecord(lost)
 	if _, taken, err = work.Claim(ctx, repairedKey(lost), done); taken || err != nil {
 		return done, taken, err
@@ -52,7 +78,10 @@ func (h *Host) reserveRepair(ctx context.Context, work api.Work, lost api.Part) 
 	if _, settled, err := h.peek(lost.Service, settledKey(lost)); settled || err != nil {
 		return done, settled, err
 	}
-	if _, listed, err := h.peek(lost.Service, entryKey(lost)); listed || err != nil {
+	if entry, listed, err := h.peek(lost.Service, entryKey(lost)); err != nil {
+		return nil, false, err
+	} else if listed {
+		_, err = entryToRepair(entry, lost, key)
 		return nil, false, err
 	}
 	return nil, false, api.Declined(fmt.Sprintf("the transaction is not among those that `keelwright lost %s` has listed, so it is not applied again", lost.Service))
@@ -74,11 +103,11 @@ func (h *Host) findRepair(lost api.Part) (r steps.Reply, err error) {
 var errCommittedAgain = api.Declined("the lost transaction's key has committed again since the restore, so settle it in place of a repair")
 
 // completeRepair gives the store what the lost part would have left in it: its result, and its key or a copy of that.
-func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part, client string, result []byte, repair steps.Record) error {
+func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part, repairKey, client string, result []byte, repair steps.Record) error {
 	listed, _, err := work.Claim(ctx, entryKey(lost), nil)
 	var entry loss.Part
 	if err == nil {
-		err = json.Unmarshal(listed, &entry)
+		entry, err = entryToRepair(listed, lost, repairKey)
 	}
 	if err != nil {
 		return err
@@ -96,6 +125,8 @@ func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part,
 	}
 	if entry.Client != "" {
 		client = entry.Client
+	} else {
+		entry.Request = repair.Request
 	}
 	// An Exec's results are with its parts, and a Run's with its key. Either may be repaired by the other.
 	record, own := steps.Record{Services: entry.Services, Values: repair.Values, Request: entry.Request}, shard.Service(lost.Service)
@@ -110,12 +141,14 @@ func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part,
 	if err := h.keepResult(ctx, work, lost, client, result); err != nil || len(entry.Key) == 0 {
 		return err
 	}
-	if entry.KeyService != lost.Service { // if that was restored too, only the copy shows that a retry has applied the work here
+	// If the key's store was restored too, only the copy shows that a retry has applied the work here. A stated key may be another shard's.
+	if elsewhere := entry.KeyService != lost.Service; elsewhere || entry.Client == "" {
 		kept, taken, err := work.Claim(ctx, keyCopyOf(entry.KeyService, string(entry.Key)).claimAt(lost.Service), append(lost.Tx[:], client...))
 		if taken && !bytes.HasPrefix(kept, lost.Tx[:]) {
 			return errCommittedAgain
+		} else if elsewhere || err != nil {
+			return err
 		}
-		return err
 	}
 	switch _, taken, err := h.reserve(ctx, work, lost.Service, string(entry.Key), client); {
 	case errors.As(err, new(*shard.Redirect)): // its slot has moved, and the copies still keep it from committing twice

@@ -966,7 +966,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [mix-105](mix-105-on-prepare-failed-an-ordinary-request.md) | `OnPrepare` failed an ordinary request whose write had committed | fixed |
 | [mix-106](mix-106-a-listed-key-never-expired.md) | A key that had once been listed as lost never expired | fixed |
 | [mix-107](mix-107-an-empty-name-settled-every-service.md) | An empty name had `keelwright lost` settle every service | fixed |
-| [mix-108](mix-108-a-lost-key-that-no-acceptor-knows.md) | A retry and a repair both apply, if no acceptor knew the lost key | open |
+| [mix-108](mix-108-a-lost-key-that-no-acceptor-knows.md) | A retry and a repair both apply, if no acceptor knew the lost key | fixed |
 | [mix-109](mix-109-a-list-after-all-disks-were-lost.md) | After a group lost all its disks, a list was called complete | a limit |
 | [adopt-2](adopt-2-a-lost-disk-could-not-return-at-its-address.md) | An acceptor that lost its profile with its disk could not return at its address | fixed |
 | [time-8101](time-8101-saved-transactions-came-in-waves.md) | Under overload, saved transactions came in ever larger waves | fixed |

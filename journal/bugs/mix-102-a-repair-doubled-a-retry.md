@@ -10,4 +10,4 @@
 
 **Test.** `TestARepairDoesNotDoubleARetryThatNoCopyStopped`.
 
-**Cost.** One claim in a repair. An entry that has no key still has [no such guard](mix-108-a-lost-key-that-no-acceptor-knows.md).
+**Cost.** One claim in a repair. An entry whose key is not known needs [a statement of it](mix-108-a-lost-key-that-no-acceptor-knows.md).

@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,11 +12,8 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
-	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/loss"
-	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // Two services that share a server are restored together, so neither has a key or its copy.
@@ -120,13 +116,18 @@ func TestALostKeyThatNoAcceptorKnows(t *testing.T) {
 		}
 	})
 	t.Run("is applied once", func(t *testing.T) {
-		knownbug.MayFail(t, "mix-108") // a slow machine can let the epoch close before the crash
 		w, vessel, id, book := lose(t)
 		retry := book()
 		if _, err := w.repair(id, 1); vessel.count(1) != 1 {
 			t.Errorf("the retry ended with %v and the repair with %v, and the vessel has the order %d times", retry, err, vessel.count(1))
 		}
+		if _, err := w.repairWith(1, keelwright.RepairKeyed("vessel", id, "vessel", "order-1")); !errors.Is(err, keelwright.ErrAborted) && retry == nil || vessel.count(1) != 1 {
+			t.Errorf("the retry ended with %v and a repair with its key with %v, and the vessel has the order %d times", retry, err, vessel.count(1))
+		}
 	})
+	// These save their entries by hand, since a slow machine can let the epoch close before the crash.
+	t.Run("is stated", testStatedKeys)
+	t.Run("is stated at another service", testStatedKeysOfAnotherService)
 }
 
 // The list is kept for good, and a key is not.
@@ -143,16 +144,7 @@ func TestAListedKeyIsFreeAfterItsRetention(t *testing.T) {
 		parts = append(parts, loss.Part{ID: must(book(key)).ID, Time: time.Now().Add(-age), Client: "desk", Key: []byte(key), KeyService: "vessel"})
 	}
 	restore()
-
-	admin := must(keelwright.Dial(w.ctx, w.cluster.Admin()))
-	defer admin.Close()
-	ask := func(q loss.Question) (a loss.Answer) {
-		request := steps.Request{Kind: steps.Operate, Data: must(json.Marshal(q))}
-		reply := must((*client.Client)(admin).Conn().Request(w.ctx, steps.Outgoing{Service: "vessel", MaxWait: time.Minute, Request: request}))
-		check(json.Unmarshal(reply.Value, &a))
-		return a
-	}
-	ask(loss.Question{Verb: loss.Save, At: ask(loss.Question{Verb: loss.Describe}).Restore.At, Parts: parts})
+	w.list(parts...)
 	if _, err := book("new"); !errors.Is(err, keelwright.ErrLost) {
 		t.Errorf("a key that should still be kept gave %v", err)
 	}

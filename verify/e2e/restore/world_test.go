@@ -18,7 +18,10 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/dev/localcluster"
+	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // binary is the keelwright command.
@@ -192,9 +195,26 @@ func (w *world) book(n int) (keelwright.Result, error) {
 	}, keelwright.Key("vessel", ref))
 }
 
+// list saves entries on the vessel's list, with no search.
+func (w *world) list(parts ...loss.Part) {
+	admin := must(keelwright.Dial(w.ctx, w.cluster.Admin()))
+	defer admin.Close()
+	ask := func(q loss.Question) (a loss.Answer) {
+		request := steps.Request{Kind: steps.Operate, Data: must(json.Marshal(q))}
+		reply := must((*client.Client)(admin).Conn().Request(w.ctx, steps.Outgoing{Service: "vessel", MaxWait: time.Minute, Request: request}))
+		check(json.Unmarshal(reply.Value, &a))
+		return a
+	}
+	ask(loss.Question{Verb: loss.Save, At: ask(loss.Question{Verb: loss.Describe}).Restore.At, Parts: parts})
+}
+
 func (w *world) repair(id keelwright.ID, n int) (keelwright.Result, error) {
+	return w.repairWith(n, keelwright.Repair("vessel", id))
+}
+
+func (w *world) repairWith(n int, opts ...keelwright.TxOption) (keelwright.Result, error) {
 	ops := []keelwright.Op{{Service: "vessel", Payload: fmt.Append(nil, "order-", n)}}
-	return w.desk.Exec(w.ctx, ops, keelwright.Repair("vessel", id), keelwright.ReadYourWrites())
+	return w.desk.Exec(w.ctx, ops, append(opts, keelwright.ReadYourWrites())...)
 }
 
 // A load is bookings that are being made, as the desk has recorded them.
