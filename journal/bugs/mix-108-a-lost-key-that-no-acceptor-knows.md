@@ -10,6 +10,6 @@ The same can happen if all of a booking's services are restored together, or if 
 **Fix.** The repair of an entry with no client is declined, unless it states the lost key or that there was none. The statement is the end of the repair's own key, so no message, stored format or library changed. A stated key is claimed in the repair's work, as a listed one is.
 No list has such a key, so a retry may look for its copies just before the repair, and prepare just after. A service therefore declines a part whose key has a copy that such a repair made.
 
-**Test.** `TestALostKeyThatNoAcceptorKnows`. No test states a key at a shard.
+**Test.** `TestALostKeyThatNoAcceptorKnows`.
 
 **Cost.** One more read for a part whose key already has a copy, and nothing for other bookings. The statement is taken on trust. A stated key belongs to the repair's client, is kept for a retention from the repair, and has only the fingerprint that the repair gives it.

@@ -128,6 +128,7 @@ func TestALostKeyThatNoAcceptorKnows(t *testing.T) {
 	// These save their entries by hand, since a slow machine can let the epoch close before the crash.
 	t.Run("is stated", testStatedKeys)
 	t.Run("is stated at another service", testStatedKeysOfAnotherService)
+	t.Run("is stated at a shard", testStatedKeysOfShards)
 }
 
 // The list is kept for good, and a key is not.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/shard"
 )
 
 func testStatedKeys(t *testing.T) {
@@ -124,6 +125,46 @@ func testStatedKeysOfAnotherService(t *testing.T) {
 	for _, n := range []int{retried, repaired, unchecked} {
 		if vessel.count(n) != 1 {
 			t.Errorf("the vessel has order %d %d times", n, vessel.count(n))
+		}
+	}
+}
+
+// The work is at the restored shard, and each key is at either. The statement names only the service.
+func testStatedKeysOfShards(t *testing.T) {
+	const second = "vessel.shard-1"
+	w, sharded := newWorld(t, 0, second), keelwright.WithShards(1)
+	first := newEmbedded(w)
+	stop := w.serve("vessel", first, sharded)
+	w.serve(second, newEmbedded(w))
+	w.dial(shard.Mover)
+	w.asMover("shard", "add", second)
+	restore := w.copyOf(first, &stop, sharded)
+	do := func(ref string, key keelwright.TxOption) (keelwright.Result, error) {
+		return w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", By: ref, Payload: []byte(ref)}}, key, keelwright.ReadYourWrites())
+	}
+	ids, apart := map[string]keelwright.ID{}, 0
+	var parts []loss.Part
+	for n := range 32 {
+		ref := fmt.Sprint("order-", n)
+		id := must(do(ref, keelwright.Key("vessel", "key of "+ref))).ID
+		if here, _ := first.db.Count("vessel", ref); here == 1 { // only its owner answers
+			part := loss.Part{ID: id, Services: []string{"vessel"}}
+			if out, _ := w.keelwright("key", "desk", "key of "+ref, "--json"); strings.Contains(out, second) {
+				part.Services, apart = append(part.Services, second), apart+1
+			}
+			ids[ref], parts = id, append(parts, part)
+		}
+	}
+	if apart == 0 || apart == len(parts) {
+		t.Fatalf("of %d lost orders, %d have their keys at the other shard", len(parts), apart)
+	}
+	restore()
+	w.asMover("shard", "repair", "vessel", "--shards", "2")
+	w.list(parts...)
+	for ref, id := range ids {
+		must(do(ref, keelwright.RepairKeyed("vessel", id, "vessel", "key of "+ref)))
+		if r, err := do(ref, keelwright.Key("vessel", "key of "+ref)); err != nil || !r.Repeated || r.ID != id || must(first.db.Count("vessel", ref)) != 1 {
+			t.Errorf("a retry of the repaired %s ended with %+v, %v", ref, r, err)
 		}
 	}
 }

@@ -76,6 +76,12 @@ func TestAPlainStoreIsListedAndSettledAsAWhole(t *testing.T) {
 	w.awaitWarning(false)
 }
 
+func (w *world) asMover(args ...string) {
+	if out, ok := w.keelwright(append(args, "--profile", w.cluster.Join(shard.Mover+".toml"))...); !ok {
+		w.Fatal(out)
+	}
+}
+
 // The first shard is restored to before some orders, and before a move that took half of them to the second.
 func TestAShardsRepairDoesNotDoubleWhatHasMoved(t *testing.T) {
 	const orders, second = 24, "vessel.shard-1"
@@ -84,11 +90,6 @@ func TestAShardsRepairDoesNotDoubleWhatHasMoved(t *testing.T) {
 	stop := w.serve("vessel", shards[0], sharded)
 	w.serve(second, shards[1])
 	w.dial(shard.Mover)
-	mover := func(args ...string) {
-		if out, ok := w.keelwright(append(args, "--profile", w.cluster.Join(shard.Mover+".toml"))...); !ok {
-			t.Fatal(out)
-		}
-	}
 	work := func(ref string) keelwright.Op { return keelwright.Op{Service: "vessel", By: ref, Payload: []byte(ref)} }
 	book := func(n int) (keelwright.Result, error) {
 		ref := fmt.Sprint("order-", n)
@@ -99,13 +100,13 @@ func TestAShardsRepairDoesNotDoubleWhatHasMoved(t *testing.T) {
 	for n := range orders {
 		ids = append(ids, must(book(n)).ID)
 	}
-	mover("shard", "add", second)
+	w.asMover("shard", "add", second)
 	for n, id := range ids {
 		w.wantKey(n, "Outcome: committed.", id.String())
 	}
 	w.wantKey(orders, "Outcome: not committed")
 	restore()
-	mover("shard", "repair", "vessel", "--shards", "2")
+	w.asMover("shard", "repair", "vessel", "--shards", "2")
 
 	repaired, moved := 0, 0
 	for _, part := range w.lost().Lost {
