@@ -9,7 +9,7 @@ var restoreBugs = []bug{
 		{client, "p.keyInDoubt = string(reply.Value) == steps.MayLackKey", "p.keyInDoubt = false"},
 	}},
 	{"unlisted-part-is-repaired", "A repair is applied for a part that nobody has found to be lost.", []edit{
-		{service, "entryKey(lost)); listed || err != nil {", "entryKey(lost)); listed || err == nil {"},
-		{service, "err = json.Unmarshal(listed, &entry)", "_ = json.Unmarshal(listed, &entry)"},
+		{service, "entryKey(lost)); err != nil {", "entryKey(lost)); !listed || err != nil {"},
+		{service, "entry, err = entryToRepair(", "entry, _ = entryToRepair("},
 	}},
 }
