@@ -96,3 +96,39 @@ A quieter host gave these later, in runs of 10 s. Each cell is the p99 in ms, wi
 | | `8356ba31` | 45.1 (0.3) | 38.8 (0.1) | 38.5 (0.1) |
 
 Bursts and `databases` have clearly gained. Six acceptors have not, and take 2 to 4% more CPU.
+
+## After runs and cheaper wake-ups, at `fa09dc3f`
+
+This has [runs](runs.md), [cheaper wake-ups](a-wake-ups-cost.md) and [home groups](home-groups.md). Two runs of 25 s on a quiet host had a p99 of 11.3 and 12.5 ms, which is **2.3 and 2.5 times the limit.** These figures are of the first.
+
+| phase, ms | half are done | 90% | 99% | the last | a typical booking | the slowest 1% |
+| --- | --: | --: | --: | --: | --: | --: |
+| from the submit to the first service's lock | 1.9 | 3.4 | 4.7 | 27.1 | 2.1 | 3.6 |
+| from there to the lock of the last to vote | 2.4 | 3.3 | 4.3 | 22.3 | 2.3 | 3.6 |
+| its sync and vote | 0.5 | 0.8 | 1.5 | 19.5 | 0.5 | 1.1 |
+| from its vote to the answer | 2.5 | 3.3 | 4.6 | 25.9 | 2.5 | 4.6 |
+| **in all** | **7.4** | **8.7** | **10.9** | **31.5** | **7.4** | **13.0** |
+
+| for each booking | computing, µs | in the kernel, µs | waiting for a core, µs | syncs |
+| --- | --: | --: | --: | --: |
+| 400 services | 249 | 180 | 449 | 1.70 |
+| the coordinator | 83 | 88 | 34 | 0.08 |
+| two followers | 26 | 22 | 30 | 0.14 |
+| eight clients | 81 | 60 | 128 | 0 |
+
+The machine was 25% idle. The slowest 1% had 5.5 parts, and half of them began in 14 of 1,250 spells. [Those spells](stalls.md) follow the coordinator's state machine.
+
+**Most of that gain is the host's.** On one as quiet, `6240f1a8` had 12.8 and 13.6 ms in runs of 6 s, beside 13.1 and 13.8 for a build with most of these changes. The CPU fell by about 3%.
+We then ran the whole 40 s six times, in turn with `3970b333`, and never had a quiet host for the new build. [The results](../docs/results.md#the-main-job) have each run. One had a p99 of 35 ms with only 1.6% taken, in a few long spells that we did not trace.
+
+Six acceptors ran in turn with `6240f1a8`, for 12 s. The seconds are those for which the machine's 32 cores waited for the host, in about 20 s.
+
+| build | p99 of each run, ms | waited, s |
+| --- | --- | --- |
+| `6240f1a8` | 2.2% failed, 445, 28.5, 21.4 | 6.7, 20.9, 17.2, 2.6 |
+| `5802ed0c` | 20.4, 23.6, 24.9, 18.9 | 5.5, 10.9, 9.3, 1.3 |
+
+Both bad runs were bad only in their first three seconds. The load starts at its full rate, before the clients have gathered at one coordinator, and we take that for the cause. The new build also had two bad runs, of three that lasted 8 s, whose seconds we did not keep.
+
+**What stands in the way.** A service's batch costs about 190 µs before its first part, spread evenly over 3,100 lines of cold code, and there are 1.7 for each booking. To wake it costs the coordinator 15 more.
+That keeps the machine three quarters busy, where [7% more of it costs 10 ms](stalls.md#what-did-not-help). No design that we have tried removes more than 5% of a batch.
