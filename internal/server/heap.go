@@ -7,7 +7,7 @@ import "sync"
 // Its live heap is small, and it allocates about 4 KB for each transaction, so it would otherwise collect
 // many times a second under load. Each collection stops all its threads twice, and on a busy machine
 // that takes milliseconds, because it must wait for any thread that is waiting for a CPU.
-const heapFloor = 96 << 20
+const heapFloor = 512 << 20
 
 // ballast counts as live heap for as long as the process runs. It is never written, so it takes no memory
 // itself, and unlike a higher GOGC it adds no more garbage when the live heap is large.

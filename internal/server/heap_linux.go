@@ -7,7 +7,7 @@ import (
 )
 
 // hugeHeap is about what a coordinator's heap reaches at 30,000 transactions a second.
-const hugeHeap = 256 << 20
+const hugeHeap = 1280 << 20
 
 // preferHugePages asks for huge pages for the heap's next growth, which saves page faults and misses of the TLB.
 //

@@ -8,6 +8,7 @@ package netfault
 
 import (
 	"context"
+	"github.com/keelwright/keelwright/internal/knob"
 	"hash/fnv"
 	"maps"
 	"net"
@@ -119,6 +120,9 @@ func (n *Network) fate(p transport.Packet, now time.Time, delays []time.Duration
 	link.sent++
 	if link.NoUDP && !transport.OverTCP(p.Addr) {
 		return delays
+	}
+	if knob.On(knob.NoLoss) {
+		return append(delays, 0)
 	}
 	return link.FateAt(now.Sub(n.born), delays)
 }
