@@ -62,6 +62,11 @@ A connect took 1.3 to 2.2 ms, so the yardstick's p99 was about nine round trips 
 One more round trip, among the acceptors, would give 1.5 times. **We suspect [coalescing](gathering.md) of the rest.** One acceptor coordinated 99.8% of the bookings in every run, so it was on, though no service's machine was over 26% busy.
 A process calls its machine short of CPU from the number of runnable threads, which it samples only when it has been woken, and the tunnels' jitter passes for a queue. The yardstick has the same link, and we did not record whether it coalesced too. Nothing was run with it off.
 
+### Without the needless hold
+
+A machine now counts as short of CPU only if its CPUs have also been 40% in use ([`demand.go`](../internal/transport/demand.go)).
+**Does that stop the coalescing on such machines, and what does it gain?** One machine cannot say, since its round trips have no jitter while it is idle. The same 13 machines are the least that can.
+
 ## A million a second
 
 It was not run. At this MTU a group of these small machines carries about 2,000 bookings a second from 400 processes, and the lab's merge would need 60 GB of disk on one machine for a minute's history.

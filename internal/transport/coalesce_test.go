@@ -21,8 +21,8 @@ func TestMessagesAreCoalescedOnlyWhenThatCanHelp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var g coalescer
-			machine := cpuMonitor{demand: func() float64 { return c.demand }}
 			var now time.Duration
+			machine := cpuMonitor{cpuGauges: cpuGauges{func() float64 { return c.demand }, func() time.Duration { return time.Hour + now }}}
 			run := func() {
 				for end := now + 5*time.Second; now < end; now += ms {
 					g.observe(now, new(Account), c.queueing, machine.at(now), c.peers)
