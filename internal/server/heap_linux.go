@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hugeHeap is about what a coordinator's heap reaches at 30,000 transactions a second.
-const hugeHeap = 256 << 20
+// busyHeap is about what a coordinator's heap reaches at 30,000 transactions a second, besides its floor.
+const busyHeap = 160 << 20
 
 // preferHugePages asks for huge pages for the heap's next growth, which saves page faults and misses of the TLB.
 //
@@ -15,6 +15,6 @@ const hugeHeap = 256 << 20
 // and fills the lowest free addresses first, so the advice outlasts the slice that it is given for. The slice is never
 // written, and takes no memory.
 func preferHugePages() {
-	_ = unix.Madvise(make([]byte, hugeHeap), unix.MADV_HUGEPAGE) // a kernel that has none is only slower
+	_ = unix.Madvise(make([]byte, busyHeap+heapFloor()), unix.MADV_HUGEPAGE) // a kernel that has none is only slower
 	debug.FreeOSMemory()
 }
