@@ -1,6 +1,12 @@
 package server
 
-import "github.com/keelwright/keelwright/internal/protocol"
+import (
+	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/spare"
+	"github.com/keelwright/keelwright/internal/transport"
+)
 
 // A foreseer is a machine that gains from being shown its next few messages; see [acceptor.Acceptor.Foresee].
 type foreseer interface {
@@ -24,3 +30,40 @@ func (p *pipeline) foresee(inputs []input, votes []protocol.Vote) {
 	}
 	m.FetchForeseen()
 }
+
+// A sendForeseer is a network that gains from being told whom it is about to send to; see [node.Node.ForeseeSends].
+type sendForeseer interface{ ForeseeSends([]transport.Peer) }
+
+func (s *shard) foresee(outputs []output, prepares []protocol.Prepare) {
+	n, ok := s.node.(sendForeseer)
+	if !ok || len(outputs) < 2 || transport.NoAhead.Load() {
+		return
+	}
+	peers := s.foreseen[:0]
+	for _, o := range outputs {
+		if o.message != nil {
+			spare.FetchBoxed(o.message, smallMessageBytes)
+		}
+		if !slices.Contains(peers, transport.Peer(o.to)) {
+			peers = append(peers, transport.Peer(o.to))
+		}
+	}
+	spare.FetchAll(prepares)
+	n.ForeseeSends(peers)
+	for _, o := range outputs {
+		if o.message == nil {
+			spare.FetchAll(prepares[0].Op.Payload)
+			spare.FetchAll(prepares[0].Roster)
+			spare.FetchText(prepares[0].Op.Service)
+			prepares = prepares[1:]
+		}
+	}
+	for _, p := range peers {
+		if r := s.routes[protocol.Peer(p)]; r != nil {
+			spare.Fetch(&r.roundTrip)
+		}
+	}
+}
+
+// smallMessageBytes is enough for a [protocol.Decision].
+const smallMessageBytes = 96

@@ -29,5 +29,8 @@ func FetchAll[T any](items []T) {
 	}
 }
 
-// FetchBoxed is for the start of the value in an interface.
-func FetchBoxed(x any) { fetch((*[2]unsafe.Pointer)(unsafe.Pointer(&x))[1], 3*lineBytes) }
+// FetchText is for a string.
+func FetchText(text string) { fetch(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }
+
+// FetchBoxed is for so many bytes of the value in an interface.
+func FetchBoxed(x any, size uintptr) { fetch((*[2]unsafe.Pointer)(unsafe.Pointer(&x))[1], size) }

@@ -77,6 +77,9 @@ func (e *Encoder) AddRecord(m protocol.Message) {
 // Len is the size of the messages added so far.
 func (e *Encoder) Len() int { return len(e.c.buf) }
 
+// Room returns up to n bytes of the memory in which the next message will be written, for an owner that fetches it ahead of time.
+func (e *Encoder) Room(n int) []byte { return e.c.buf[len(e.c.buf):min(len(e.c.buf)+n, cap(e.c.buf))] }
+
 // AddWithin is like Add, unless that would take a non-empty envelope past a size.
 func (e *Encoder) AddWithin(m protocol.Message, limit int) bool {
 	before := e.c.end()

@@ -15,6 +15,9 @@ import (
 // Ahead is about how many messages to show at once.
 const Ahead = 24
 
+// hashedBytes is about the size of a [Hashed].
+const hashedBytes = 192
+
 // foresight is the messages that have been shown, and what they lead to.
 type foresight struct {
 	messages []foreseenMessage
@@ -56,7 +59,7 @@ type (
 
 // Foresee shows the acceptor a message that it is about to be given.
 func (a *Acceptor) Foresee(from protocol.Peer, m protocol.Message) {
-	spare.FetchBoxed(m)
+	spare.FetchBoxed(m, hashedBytes)
 	a.ahead.messages = append(a.ahead.messages, foreseenMessage{m, from})
 }
 
