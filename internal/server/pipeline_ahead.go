@@ -17,7 +17,7 @@ type foreseer interface {
 
 func (p *pipeline) foresee(inputs []input, votes []protocol.Vote) {
 	m, ok := p.machine.(foreseer)
-	if !ok || len(inputs) < 2 {
+	if !ok || len(inputs) < 2 || p.k.mode >= 2 {
 		return
 	}
 	for _, in := range inputs {
