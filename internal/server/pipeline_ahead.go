@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
-	"github.com/keelwright/keelwright/internal/spare"
+	cache "github.com/keelwright/keelwright/internal/spare"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -42,25 +42,25 @@ func (s *shard) foresee(outputs []output, prepares []protocol.Prepare) {
 	peers := s.foreseen[:0]
 	for _, o := range outputs {
 		if o.message != nil {
-			spare.FetchBoxed(o.message, smallMessageBytes)
+			cache.FetchBoxed(o.message, smallMessageBytes)
 		}
 		if !slices.Contains(peers, transport.Peer(o.to)) {
 			peers = append(peers, transport.Peer(o.to))
 		}
 	}
-	spare.FetchAll(prepares)
+	cache.FetchAll(prepares)
 	n.ForeseeSends(peers)
 	for _, o := range outputs {
 		if o.message == nil {
-			spare.FetchAll(prepares[0].Op.Payload)
-			spare.FetchAll(prepares[0].Roster)
-			spare.FetchText(prepares[0].Op.Service)
+			cache.FetchAll(prepares[0].Op.Payload)
+			cache.FetchAll(prepares[0].Roster)
+			cache.FetchText(prepares[0].Op.Service)
 			prepares = prepares[1:]
 		}
 	}
 	for _, p := range peers {
 		if r := s.routes[protocol.Peer(p)]; r != nil {
-			spare.Fetch(&r.roundTrip)
+			cache.Fetch(&r.roundTrip)
 		}
 	}
 }
