@@ -44,6 +44,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [mariadb-checked-at-open](mariadb-checked-at-open.md): MariaDB is checked at `Open` and by the server, and not for each statement.
 - [mysql](mysql.md): why MySQL lost prepared work in a crash, and how one store serves it and MariaDB.
 - [testing-mysql](testing-mysql.md): a search of the store on MySQL, what held, and each class of bug that it found.
+- [mysql-as-deployed](mysql-as-deployed.md): MySQL 8.0 to 9.6 with no plugin and no restart, and one command that checks a database.
 - [xa-short-path](xa-short-path.md): a third fewer statements for a plain part in MySQL, and why that gained little.
 - [xa-cost](xa-cost.md): the round trips, flushes and CPU of a part in MariaDB and MySQL, and why the targets were missed.
 - [checking-a-store](checking-a-store.md): A store may finish after one group's check, and begin only after every group's.

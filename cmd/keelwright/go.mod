@@ -10,6 +10,8 @@ require (
 	github.com/jackc/pgx/v5 v5.14.1
 	github.com/keelwright/keelwright v0.0.0
 	github.com/keelwright/keelwright/internal/agent v0.0.0
+	github.com/keelwright/keelwright/store/mysql v0.0.0
+	github.com/keelwright/keelwright/store/postgres v0.0.0
 	github.com/spf13/cobra v1.10.2
 )
 
@@ -35,7 +37,6 @@ require (
 	github.com/jackc/pgpassfile v1.0.0 // indirect
 	github.com/jackc/pgservicefile v0.0.0-20240606120523-5a60cdf6a761 // indirect
 	github.com/jackc/puddle/v2 v2.2.4 // indirect
-	github.com/keelwright/keelwright/store/postgres v0.0.0 // indirect
 	github.com/klauspost/compress v1.20.5 // indirect
 	github.com/kr/pretty v0.3.1 // indirect
 	github.com/kr/text v0.2.0 // indirect
@@ -61,5 +62,6 @@ require (
 replace (
 	github.com/keelwright/keelwright => ../..
 	github.com/keelwright/keelwright/internal/agent => ../../internal/agent
+	github.com/keelwright/keelwright/store/mysql => ../../store/mysql
 	github.com/keelwright/keelwright/store/postgres => ../../store/postgres
 )

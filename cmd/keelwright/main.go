@@ -54,7 +54,7 @@ func rootCommand() *cobra.Command {
 		}
 	}
 	group("Try it:", demoCommand(), devCommand())
-	group("Run a cluster:", initCommand(), serveCommand(), rejoinCommand(), upgradeStoreCommand())
+	group("Run a cluster:", initCommand(), serveCommand(), rejoinCommand(), databaseCommand(), upgradeStoreCommand())
 	group("Change it while it runs:", addCommand(), replaceCommand(), retireCommand(), pauseCommand(), shardCommand())
 	group("Join from any language:", agentCommand(), conformCommand())
 	group("Manage credentials:", issueCommand(), credentialsCommand(), rotateCommand(), rotateCACommand(), revokeCommand(), trustIssuerCommand(), pemProfileCommand())

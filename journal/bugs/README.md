@@ -909,6 +909,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [adopt-1](adopt-1-a-refused-store-took-writes.md) | A store that was refused went on taking ordinary writes | fixed |
 | [adopt-3](adopt-3-a-deployment-failed-second-calls.md) | A graceful deployment failed transactions that call a service twice | fixed |
 | [adopt-4](adopt-4-status-passed-an-agent-with-no-application.md) | `keelwright status NAME` passed a service whose agent had no application | fixed |
+| [adopt-6](adopt-6-tables-from-a-dump-did-not-open.md) | Tables from a dump of the schema did not open | fixed |
 | [adopt-7](adopt-7-mysql-crashes-if-it-detaches-votes.md) | With the guide's grants, joined overload crashed MySQL 8.4 | fixed |
 | [core-6001](core-6001-a-zone-lost-its-last-writes.md) | One power cut in a zone turned told commits into aborts | fixed |
 | [check-7101](check-7101-five-answers-presumed-by-luck.md) | After three of six restarted, an epoch's aborts were presumed by luck | fixed |
@@ -922,7 +923,8 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-6003](lang-6003-an-update-was-taken-for-a-counter.md) | Hibernate's ordinary updates were taken for a counter of ids | fixed |
 | [report-1](report-1-the-pool-read-the-old-primary.md) | After a MySQL or MariaDB switchover, the pool denied confirmed writes | fixed |
 | [report-2](report-2-the-binary-log-has-aborted-parts.md) | Readers of MariaDB's and MySQL's binary log see aborted parts | a limit |
-| [report-3](report-3-a-new-password-left-a-part-locked.md) | After a change of the password, a committed part kept its locks | fixed in PostgreSQL |
+| [report-3](report-3-a-new-password-left-a-part-locked.md) | After a change of the password, a committed part kept its locks | fixed |
+| [report-4](report-4-an-upgraded-server-left-a-part-locked.md) | After an upgrade of its server, a service could not finish its parts | fixed |
 | [report-5](report-5-an-idle-service-kept-its-database-busy.md) | An idle service kept its database busy | open |
 | [review-1](review-1-a-broker-dropped-an-acknowledged-event.md) | A broker dropped an event that it had acknowledged | fixed |
 | [review-2](review-2-a-standby-on-an-old-timeline.md) | A standby on an old timeline passed for a copy | fixed |

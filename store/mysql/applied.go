@@ -68,7 +68,7 @@ type standbys struct {
 }
 
 // await returns when any of the servers has applied a ticket of the primary with the given id, or else with each one's reason.
-func (all *standbys) await(ctx context.Context, addresses []string, primary string, t ticket) error {
+func (all *standbys) await(ctx context.Context, addresses []string, primary string, t ticket, plugin semiSync) error {
 	listed, err := all.keepOnly(addresses)
 	if err != nil {
 		return err
@@ -89,7 +89,7 @@ func (all *standbys) await(ctx context.Context, addresses []string, primary stri
 		reasons = append(reasons, reason)
 	}
 	return fmt.Errorf("mysql: no server in keelwright_standby is known to have applied the change, so a failover could lose it: "+
-		"repair a standby, or run SET GLOBAL %s = OFF to go on without one: %w", all.store.flavor.semiSync("enabled"), errors.Join(reasons...))
+		"repair a standby, or run SET GLOBAL %s = OFF to go on without one: %w", plugin.name("enabled"), errors.Join(reasons...))
 }
 
 // keepOnly returns the standbys at some addresses, and disconnects from all others.

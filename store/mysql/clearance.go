@@ -47,6 +47,10 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 		return c, err
 	}
 	defer conn.Close()
+	session, err := sessionOf(conn)
+	if err != nil {
+		return c, err
+	}
 	var copies []string
 	var works []keelwright.Part
 	for _, p := range petitions {
@@ -59,7 +63,7 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	}
 	latest := s.surveyed.Load()
 	var now reading
-	steps := now.steps(s, latest)
+	steps := now.steps(session, latest)
 	if works != nil {
 		var series, below string
 		c.floors = map[string]string{}

@@ -50,6 +50,14 @@ func (c *session) watchRows() (conflict func() error) {
 	}
 }
 
+// notice sees the error of each statement, and returns it.
+func (c *session) notice(err error) error {
+	if number(err) == unknownVariable && c.semiSync != noSemiSync && strings.Contains(err.Error(), c.semiSync.name("")) {
+		_ = c.notePluginChange()
+	}
+	return err
+}
+
 // isSingle reports whether a text is surely one statement.
 func isSingle(query string) bool { return !strings.Contains(strings.TrimRight(query, "; \t\r\n"), ";") }
 
@@ -74,7 +82,7 @@ func (c *session) ExecContext(ctx context.Context, query string, args []driver.N
 	}
 	end := c.watch()
 	result, err := c.driverConn.ExecContext(ctx, query, args)
-	return result, end(err)
+	return result, c.notice(end(err))
 }
 
 func (c *session) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
@@ -88,7 +96,7 @@ func (c *session) watchQuery(query string, send func() (driver.Rows, error)) (dr
 	end := c.watch()
 	rows, err := send()
 	if err != nil {
-		return nil, end(err)
+		return nil, c.notice(end(err))
 	}
 	return &watchedRows{rows.(driverRows), c, query, end}, nil
 }
@@ -110,7 +118,7 @@ type watchedStmt struct {
 func (s watchedStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
 	end := s.conn.watch()
 	result, err := s.driverStmt.ExecContext(ctx, args)
-	return result, end(err)
+	return result, s.conn.notice(end(err))
 }
 
 func (s watchedStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
@@ -136,7 +144,7 @@ func (r *watchedRows) endIfFailed(err error) error {
 }
 
 func (r *watchedRows) note(err error) error {
-	err, r.end = r.end(err), unchanged
+	err, r.end = r.conn.notice(r.end(err)), unchanged
 	if err != nil && (isConflict(err) || number(err) == statementTimeout) && !setsOwnLimit(r.query) {
 		conflict := err
 		r.conn.conflict.CompareAndSwap(nil, &conflict)

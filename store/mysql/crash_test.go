@@ -35,10 +35,10 @@ func TestACrashLosesNoVoteWhateverNamesOtherTransactionsHave(t *testing.T) {
 	aCrashLosesNoVote(t, dialect.Apart(t))
 }
 
-// The other tests run on the newest MySQL, and on whichever MariaDB is installed.
+// The other tests run on MySQL 8.4, and on whichever MariaDB is installed.
 func TestTheOldestAndTheNewestVersions(t *testing.T) {
 	t.Parallel()
-	for _, version := range either([]string{"oldest", "newest"}, []string{"oldest"}) {
+	for _, version := range []string{"oldest", "newest"} {
 		t.Run(version, func(t *testing.T) {
 			dialect := dialect.OfVersion(t, version)
 			storetest.RunWork(t, func(t *testing.T) storetest.Subject { return dialect.Database(t).Store() })

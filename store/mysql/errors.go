@@ -34,6 +34,7 @@ const (
 	outOfRange       = 1690
 	statementTimeout = 1969 // in MariaDB
 	queryTimeout     = 3024 // in MySQL
+	unresolvedHint   = 3128 // in MySQL, a warning
 	lockNowait       = 3572
 	temporaryInXA    = 4091 // in MySQL, if the transaction is to be detached at its vote
 )

@@ -5,15 +5,14 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 )
 
 // A flavor has all that differs between MariaDB and MySQL. Unless a field says otherwise, it is an expression in SQL.
 type flavor struct {
-	name   string
-	series string // of the versions that the tests cover
+	name           string
+	oldest, newest release // that the tests cover; any patch of the newest series will do
 
 	// hasCompounds is whether the server has BEGIN NOT ATOMIC and SET STATEMENT. Without the first, the store's connections
 	// need the driver's multiStatements; see [session.checkSingle]. Without the second, waits are ended from outside; see [session.watch].
@@ -21,6 +20,7 @@ type flavor struct {
 	misordersNames bool // see greatestFormatID
 	freesShared    bool // see errUnread
 	hasShortPath   bool // see short.go
+	hasPlugins     bool // see semisync.go
 	// join makes one text of some statements. The session is given if its settings are the application's.
 	join func(statements []string, in *session) string
 	// fail returns a statement that fails if a condition holds, with the error whose number is failure.
@@ -48,8 +48,8 @@ type flavor struct {
 	refusals     string
 	variableKind string // a format for a user variable and its name's bytes, which gives its type in MariaDB's words
 
-	source, replica string // the words for the two ends of replication
-	unlogged        string // a crash could lose a prepared transaction, because the binary log may lack it
+	source   string // the word for the primary, in the columns of showChannels
+	unlogged string // a crash could lose a prepared transaction, because the binary log may lack it
 	// These say that the server has a replication filter. The second is dearer, and cannot be read while a transaction is prepared.
 	filterSetting, filterTable string
 	removeFilters              string // a statement
@@ -83,27 +83,11 @@ func findFlavor(ctx context.Context, plain driver.Connector) (*flavor, error) {
 	if err := checkCharacterSets(connection, results); err != nil {
 		return nil, err
 	}
-	f, err := flavorOf(release)
-	if f == mySQL && clock[0] == clock[1] { // see endStalled
+	if strings.Contains(release, "MariaDB") {
+		return mariaDB, nil
+	}
+	if clock[0] == clock[1] { // see endStalled
 		return nil, errors.New("the session's timestamp is fixed, so MySQL would show each of its statements as stalled: leave that variable at its default")
 	}
-	return f, err
-}
-
-// flavorOf refuses a series that has not been tested, since each has had faults of its own in XA, and defaults that the store had to learn of.
-func flavorOf(release string) (*flavor, error) {
-	f := mySQL
-	if strings.Contains(release, "MariaDB") {
-		f = mariaDB
-	}
-	if !strings.HasPrefix(release, f.series+".") {
-		return nil, fmt.Errorf("the server is version %s, on which the store has not been tested, so nothing was changed: use %s %s or %s %s",
-			release, mariaDB.name, mariaDB.series, mySQL.name, mySQL.series)
-	}
-	return f, nil
-}
-
-// semiSync is the name of a variable of semi-synchronous replication, on the primary.
-func (f *flavor) semiSync(variable string) string {
-	return "rpl_semi_sync_" + f.source + "_" + variable
+	return mySQL, nil
 }

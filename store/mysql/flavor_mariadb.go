@@ -16,7 +16,8 @@ const forASecond = "SET STATEMENT innodb_lock_wait_timeout = 1 FOR "
 
 var mariaDB = &flavor{
 	name:   "MariaDB",
-	series: "10.11",
+	oldest: release{10, 11},
+	newest: release{10, 11},
 
 	hasCompounds: true,
 	freesShared:  true,
@@ -50,7 +51,6 @@ var mariaDB = &flavor{
 	variableKind:  `(SELECT MAX(variable_type) FROM information_schema.user_variables WHERE LOWER(variable_name) = _utf8mb4 X'%[2]x')`,
 
 	source:   "master",
-	replica:  "slave",
 	unlogged: "FALSE",
 	filterSetting: `COALESCE(LENGTH(CONCAT(@@replicate_do_db, @@replicate_ignore_db, @@replicate_do_table, @@replicate_ignore_table,
 		@@replicate_wild_do_table, @@replicate_wild_ignore_table)), 0) > 0`,
@@ -90,10 +90,10 @@ const riskAccepted = "keelwright_crash_risk_accepted"
 // errCrashRisk does not stop [Open], since parts that are already held must still get their outcomes.
 // No setting and no tested release is free of the fault; see journal/bugs/sql-1001-mariadb-replays-stale-redo.md.
 var errCrashRisk = needs("no new work is taken, since a crash of MariaDB can lose or double committed rows. "+
-	"Use MySQL 8.4 or PostgreSQL, or read docs/guides/mariadb.md and accept the risk", "CREATE DATABASE IF NOT EXISTS "+riskAccepted+";")
+	"Use MySQL or PostgreSQL, or read docs/guides/mariadb.md and accept the risk", "CREATE DATABASE IF NOT EXISTS "+riskAccepted+";")
 
 func requireOfMariaDB(r *surveyor) (grants []string) {
-	if !r.succeeds(`SELECT 1 FROM information_schema.schemata WHERE schema_name = '` + riskAccepted + `'`) {
+	if !r.hasDatabase(riskAccepted) {
 		r.risk = errCrashRisk
 	}
 	if !r.holds(`@@global.enforce_storage_engine = 'InnoDB'`) {

@@ -10,10 +10,12 @@ import (
 
 var mySQL = &flavor{
 	name:   "MySQL",
-	series: "8.4",
+	oldest: release{8, 0, 33},
+	newest: release{9, 6},
 
 	misordersNames: true,
 	hasShortPath:   true,
+	hasPlugins:     true,
 	join:           joinForMySQL,
 	fail: func(condition string) step {
 		return step{text: `SELECT (SELECT 1 UNION ALL SELECT 2) FROM DUAL WHERE ` + condition, columns: []any{}, each: func() {}}
@@ -52,8 +54,7 @@ var mySQL = &flavor{
 		AND NOT EXISTS (SELECT 1 FROM performance_schema.setup_consumers WHERE name LIKE '%instrumentation' AND enabled = 'NO')`,
 	variableKind: `REPLACE(JSON_TYPE(JSON_EXTRACT(JSON_ARRAY(%[1]s), '$[0]')), 'UNSIGNED INTEGER', 'INT UNSIGNED')`,
 
-	source:  "source",
-	replica: "replica",
+	source: "source",
 	// A server that has a binary log recovers only the prepared transactions that went into it.
 	unlogged:      `@@log_bin AND NOT (@@sql_log_bin AND @@binlog_error_action = 'ABORT_SERVER')`,
 	filterSetting: "FALSE",
@@ -68,7 +69,7 @@ var mySQL = &flavor{
 		IF(@@replica_parallel_workers > 1 AND NOT @@replica_preserve_commit_order, 'replica_preserve_commit_order = ON', NULL)`,
 
 	endsAnySession:   "CONNECTION_ADMIN",
-	surveyedSettings: "@@disabled_storage_engines, @@global.xa_detach_on_prepare",
+	surveyedSettings: "@@disabled_storage_engines, @@enforce_gtid_consistency, @@global.xa_detach_on_prepare",
 	detaches:         "@@xa_detach_on_prepare",
 	// A session's next migration is counted, so its id will do for a survey; see processStage.
 	queryID: "id",
@@ -108,15 +109,7 @@ func joinForMySQL(statements []string, in *session) string {
 }
 
 func requireOfMySQL(r *surveyor) (grants []string) {
-	if r.succeeds(`SELECT 1 FROM information_schema.engines WHERE support <> 'NO' AND engine NOT IN ('InnoDB', 'PERFORMANCE_SCHEMA')
-		AND NOT FIND_IN_SET(engine, @@disabled_storage_engines)`) {
-		r.refuse(allowsOtherEngines+restart, "disabled_storage_engines = ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MRG_MYISAM,MyISAM")
-	}
-	// It could otherwise be installed at any moment, and a statement cannot ask for a variable that may not exist.
-	if !r.succeeds(`SELECT 1 FROM information_schema.plugins WHERE plugin_name = 'rpl_semi_sync_source' AND plugin_status = 'ACTIVE'`) {
-		r.refuse("the server lacks the plugin that says whether a vote must wait for a standby, which need not be enabled"+restart,
-			"plugin_load_add = semisync_source.so")
-	}
+	r.checkEnginesAreBarred()
 	if !r.holds(`@@performance_schema`) {
 		r.refuse("the server does not show what a session waits for, or what it has left behind"+restart, "performance_schema = ON")
 	}
@@ -125,14 +118,15 @@ func requireOfMySQL(r *surveyor) (grants []string) {
 	})
 	r.checkDetaching()
 	var only, ignored string
-	r.read(`SHOW BINARY LOG STATUS`, []any{new(any), new(any), &only, &ignored, new(any)}, func() {})
+	showLog := parseRelease(r.session.version).showBinaryLog()
+	r.read(showLog, []any{new(any), new(any), &only, &ignored, new(any)}, func() {})
 	if only+ignored != "" {
 		r.refuse("the binary log has a filter, and a crash loses a vote that it leaves out. Remove these from the server's configuration, and restart it",
 			"binlog_do_db", "binlog_ignore_db")
 	}
 	for _, need := range [][2]string{
 		{"PROCESS ON *.*", `SELECT 1 FROM information_schema.innodb_metrics LIMIT 1`},
-		{"REPLICATION CLIENT ON *.*", `SHOW BINARY LOG STATUS`},
+		{"REPLICATION CLIENT ON *.*", showLog},
 		{"XA_RECOVER_ADMIN ON *.*", `XA RECOVER`},
 	} {
 		if !r.isAllowed(need[1]) {

@@ -34,8 +34,12 @@ func (s *Store) lookForLongFormats(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
+	session, err := sessionOf(conn)
+	if err != nil {
+		return err
+	}
 	var found longFormat
-	if err := read(ctx, conn, clean, `SHOW BINARY LOG STATUS`, []any{&found.log, new(any), new(any), new(any), new(any)}, func() {}); err != nil {
+	if err := read(ctx, conn, clean, parseRelease(session.version).showBinaryLog(), []any{&found.log, new(any), new(any), new(any), new(any)}, func() {}); err != nil {
 		return err
 	}
 	var database sql.NullString
@@ -81,7 +85,7 @@ func formatIn(statement string) uint64 {
 // watchForLongFormats has the survey say what it finds, since every vote asks that.
 func (s *Store) watchForLongFormats(ctx context.Context) error {
 	err := s.lookForLongFormats(ctx)
-	if (s.longFormat.Load() != nil) != s.surveyed.Load().hasLongFormat {
+	if last := s.surveyed.Load(); (s.longFormat.Load() != nil) != last.hasLongFormat && !last.isUntested {
 		_, err = s.resurvey(ctx)
 	}
 	return err

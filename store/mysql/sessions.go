@@ -48,6 +48,8 @@ type session struct {
 	driverConn
 	store    *Store
 	id       uint64
+	version  string // the server's
+	semiSync semiSync
 	conflict atomic.Pointer[error] // see watchRows
 	patience atomic.Int64          // see limitWaits
 	spoiled  atomic.Bool           // see watch
@@ -97,7 +99,10 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 	f := s.store.flavor
 	var level string
 	err := scan(ctx, c.driverConn, fmt.Sprintf(`SELECT CONNECTION_ID(), CONCAT('sql_select_limit = ', @@sql_select_limit, ', sql_big_selects = ', @@sql_big_selects + 0),
-		 @@%s, @@global.%[1]s LIMIT 1`, f.isolation), &c.id, &c.limits, &level, &c.serversLevel)
+		 @@%s, @@global.%[1]s, VERSION() LIMIT 1`, f.isolation), &c.id, &c.limits, &level, &c.serversLevel, &c.version)
+	if err == nil {
+		err = c.findSemiSync(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -38,9 +38,10 @@ func wantRefusal(t *testing.T, dsn string, says ...string) (fixes []string) {
 	if err == nil {
 		t.Fatal("Open succeeded", store.Close())
 	}
+	checked := mysql.Check(t.Context(), dsn)
 	for _, want := range says {
-		if !strings.Contains(err.Error(), want) {
-			t.Errorf("Open = %v, want it to say %q", err, want)
+		if !strings.Contains(err.Error(), want) || !strings.Contains(fmt.Sprint(checked), want) {
+			t.Errorf("Open = %v, and Check = %v, want both to say %q", err, checked, want)
 		}
 	}
 	for line := range strings.Lines(err.Error()) {
@@ -53,7 +54,7 @@ func wantRefusal(t *testing.T, dsn string, says ...string) (fixes []string) {
 
 func allowOtherEngines(db *sqltest.Database) {
 	if isMySQL {
-		db.Restart("disabled_storage_engines=")
+		db.Restart("disabled_storage_engines=", "enforce_gtid_consistency=OFF", "gtid_mode=OFF")
 	} else {
 		db.Do(`SET GLOBAL enforce_storage_engine = NULL`)
 	}
@@ -65,8 +66,8 @@ func TestOneRefusalHasAllTheLinesToPaste(t *testing.T) {
 	db.Do(`CREATE TABLE notes (n INT) ENGINE = MyISAM`)
 	dsn, says := asUser(db, "clerk"), []string{"sync_binlog", "innodb_flush_log_at_trx_commit", "`notes`", "REFERENCES", "PROCESS", "TRIGGER"}
 	if isMySQL { // some of its settings need a restart, and its filters show only to a user who has the grants
-		db.Restart("disabled_storage_engines=MyISAM", "plugin_load=", "performance_schema=OFF", "binlog_ignore_db=another")
-		wantRefusal(t, dsn, "disabled_storage_engines = ARCHIVE", "semisync_source.so", "performance_schema = ON", "XA_RECOVER_ADMIN")
+		db.Restart("disabled_storage_engines=MyISAM", "enforce_gtid_consistency=OFF", "gtid_mode=OFF", "performance_schema=OFF", "binlog_ignore_db=another")
+		wantRefusal(t, dsn, "enforce_gtid_consistency = ON", "performance_schema = ON", "XA_RECOVER_ADMIN")
 		wantRefusal(t, db.DSN, "binlog_ignore_db")
 		db.Restart()
 		db.Do(wantRefusal(t, dsn, says...)...)
@@ -88,7 +89,7 @@ func TestMariaDBTakesNoNewWorkUntilItsOperatorAcceptsTheRiskOfACrash(t *testing.
 		t.Helper()
 		_, err := holdAny(t, store, 5) // as a step
 		for _, err := range []error{err, store.Prepare(ctx, next), store.CheckFit(ctx)} {
-			if text := fmt.Sprint(err); !strings.Contains(text, accept) || !strings.Contains(text, "MySQL 8.4") {
+			if text := fmt.Sprint(err); !strings.Contains(text, accept) || !strings.Contains(text, "MySQL") {
 				t.Fatalf("new work got %v, want a refusal that says what to do", err)
 			}
 		}
@@ -137,17 +138,6 @@ func TestAGrantThatARestartTookAwayIsNamedByEveryCallThatNeedsIt(t *testing.T) {
 		return strings.Contains(fmt.Sprint(err), "GRANT XA_RECOVER_ADMIN") &&
 			strings.Contains(fmt.Sprint(store.Prepare(ctx, sqltest.Request(1, "k"))), "GRANT XA_RECOVER_ADMIN")
 	})
-}
-
-// A MariaDB can be told to give any version. One of its own series is the control.
-func TestAVersionThatHasNotBeenTestedIsRefused(t *testing.T) {
-	onlyMariaDB(t, "setting for its version")
-	db := dialect.Apart(t, "version=10.11.99-MariaDB").Database(t)
-	db.Store()
-	for _, version := range []string{"10.6.21-MariaDB", "10.1.1-MariaDB", "11.4.5-MariaDB-log", "8.0.42", "8.40.1", "9.6.0"} {
-		db.Restart("version=" + version)
-		wantRefusal(t, db.DSN, version, "use MariaDB 10.11 or MySQL 8.4")
-	}
 }
 
 // With a limit of one row, a reading of the catalog that obeyed it would find only the first table, and no routine but the first.

@@ -96,8 +96,13 @@ func (t *transaction) patiently(statements ...string) (steps []step) {
 
 // commitShort is [transaction.giveUp] for a commit. After any error the outcome needs an inspection.
 func (t *transaction) commitShort(ctx context.Context) error {
-	sure := `RELEASE_ALL_LOCKS() >= 0 AND NOT (` + t.store.flavor.needsInspection() + `)`
-	err := t.run(ctx, do(commit+t.xid), do(`SET wait_timeout = `+provided(sure, `@@global.wait_timeout`)+`, `+partSession))
+	sure := `RELEASE_ALL_LOCKS() >= 0 AND NOT (` + t.session.needsInspection() + `)`
+	steps := []step{do(commit + t.xid), do(`SET wait_timeout = ` + provided(sure, `@@global.wait_timeout`) + `, ` + partSession)}
+	var hasPlugin bool
+	err := t.run(ctx, append(steps, t.session.askIfPluginHasCome(&hasPlugin)...)...)
+	if err == nil && hasPlugin {
+		err = errPluginChanged
+	}
 	if err != nil {
 		t.store.discard(t.conn)
 		return err

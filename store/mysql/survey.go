@@ -30,7 +30,7 @@ type survey struct {
 
 	anothers error // why a statement that runsAsAnother is refused
 
-	hasLongFormat bool // which is then its risk
+	hasLongFormat, isUntested bool // which is then its risk
 
 	judged      sync.Map // see judge
 	judgedBytes atomic.Int64
@@ -78,14 +78,14 @@ type reading struct {
 }
 
 // steps make one. To count the migrations is the dear part.
-func (r *reading) steps(s *Store, of *survey) []step {
-	f, stages := s.flavor, "TRUE"
+func (r *reading) steps(on *session, of *survey) []step {
+	f, stages := on.store.flavor, "TRUE"
 	for id, stage := range of.running {
 		stages += fmt.Sprintf(` AND EXISTS (SELECT 1 FROM information_schema.processlist WHERE %s = %s AND %s = X'%x')`, f.queryID, id, processStage, stage)
 	}
 	var count int64
 	return []step{
-		ask(`SELECT `+serverLife+`, CAST(CONCAT_WS(' ', `+f.surveyedSettings+`, @@`+f.semiSync("enabled")+`) AS BINARY) AS settings, `+stages+`, `+s.serverColumn,
+		ask(`SELECT `+serverLife+`, CAST(CONCAT_WS(' ', `+f.surveyedSettings+`, `+on.semiSync.enabled()+` + 0) AS BINARY) AS settings, `+stages+`, `+r.column(on, f.filterSetting),
 			&r.life, &r.settings, &r.sameStages, &r.server),
 		{text: `SHOW GLOBAL STATUS WHERE variable_name IN (` + migrationCounters + `)`, columns: []any{new(sql.RawBytes), &count}, each: func() { r.migrations += count }},
 	}
@@ -118,37 +118,28 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 		return nil, err
 	}
 	defer conn.Close()
-	r := surveyor{ctx: ctx, conn: conn, flavor: s.flavor, survey: &survey{running: map[string]string{}, fragile: map[string]string{}}}
-	var now reading
-	if err := s.flavor.together(ctx, conn, nil, now.steps(s, r.survey)...); err != nil && !isLacking(err) {
+	session, err := sessionOf(conn)
+	if err != nil {
 		return nil, err
+	}
+	r := surveyor{ctx: ctx, conn: conn, session: session, flavor: s.flavor, survey: &survey{running: map[string]string{}, fragile: map[string]string{}}}
+	var now reading
+	if err := s.flavor.together(ctx, conn, nil, now.steps(session, r.survey)...); err != nil && !isLacking(err) {
+		return nil, err
+	}
+	if now.pluginHasCome {
+		return nil, session.notePluginChange()
 	}
 	r.version = now.version
 	r.read(`SELECT DATABASE(), CURRENT_USER()`, []any{&r.database, &r.user}, func() {})
 	r.noteRunning(last, s.busyLock("id"))
-	r.checkRequirements()
 	r.code = code{database: r.database, objects: map[string][]*object{}}
-	r.findAnothersCode(last)
-	if s.surveyed.Load() == nil {
-		r.checkMayKeepFormat()
-		r.checkMayUpgrade()
+	// No question that another release might not understand may keep the store from finishing the parts that it holds.
+	if r.risk = r.checkRelease(); r.risk == nil {
+		r.examine(s, last)
+	} else if r.isUntested = true; !r.hasTables() {
+		r.problems, r.risk = []error{r.risk}, nil
 	}
-	r.findUnguarded(s.guards(""))
-	r.checkEngines()
-	if r.holds(neverSyncs) {
-		r.refuse("the server does not sync its files, so a power cut could lose a vote"+restart, "innodb_flush_method = O_DIRECT")
-	}
-	if r.holds(`@@` + s.flavor.semiSync("enabled")) {
-		r.checkKeys()
-	}
-	if r.holds(s.flavor.filterTable) {
-		r.problems = append(r.problems, s.flavor.check(server{filtered: true}))
-	}
-	if seen := s.longFormat.Load(); seen != nil {
-		r.risk, r.hasLongFormat = seen.refusal, true
-	}
-	r.checkLocksShow()
-	r.readCode()
 	r.stamp = r.readStamp()
 	if r.unfit = errors.Join(r.problems...); r.err != nil {
 		return nil, r.err
@@ -161,15 +152,43 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	return r.survey, nil
 }
 
+// examine finds what keeps parts from being prepared, and reads the stored code.
+func (r *surveyor) examine(s *Store, last *survey) {
+	r.checkRequirements()
+	r.findAnothersCode(last)
+	if s.surveyed.Load() == nil {
+		r.checkMayUseTables()
+		r.checkMayKeepFormat()
+		r.checkMayUpgrade()
+	}
+	r.findUnguarded(s.guards(""))
+	r.checkEngines()
+	if r.holds(neverSyncs) {
+		r.refuse("the server does not sync its files, so a power cut could lose a vote"+restart, "innodb_flush_method = O_DIRECT")
+	}
+	if r.holds(r.session.semiSync.enabled()) {
+		r.checkKeys()
+	}
+	if r.holds(s.flavor.filterTable) {
+		r.problems = append(r.problems, s.flavor.check(server{filtered: true}))
+	}
+	if seen := s.longFormat.Load(); seen != nil {
+		r.risk, r.hasLongFormat = seen.refusal, true
+	}
+	r.checkLocksShow()
+	r.readCode()
+}
+
 const neverSyncs = `@@innodb_flush_method IN ('nosync', 'littlesync')`
 
 // A surveyor makes one. After an error it reads no more.
 type surveyor struct {
 	*survey
-	flavor *flavor
-	ctx    context.Context
-	conn   *sql.Conn
-	err    error
+	flavor  *flavor
+	ctx     context.Context
+	conn    *sql.Conn
+	session *session
+	err     error
 
 	database, user string
 	grants         []string // the rows of SHOW GRANTS, which unlike information_schema has those of the user's role

@@ -23,6 +23,21 @@ const notTheServers = ` NOT IN ('information_schema', 'mysql', 'performance_sche
 
 const allowsOtherEngines = "the server lets a migration make a table that no abort can undo a write to"
 
+// checkEnginesAreBarred is for MySQL, where either of two settings keeps a transaction from writing to such a table, even
+// one that is newer than the survey. With the first, the server refuses that write after one to InnoDB, and each of the
+// store's transactions begins with a row of the store's.
+func (r *surveyor) checkEnginesAreBarred() {
+	if r.holds(`@@log_bin AND @@enforce_gtid_consistency = 'ON'`) || !r.succeeds(`SELECT 1 FROM information_schema.engines
+		WHERE support <> 'NO' AND engine NOT IN ('InnoDB', 'PERFORMANCE_SCHEMA') AND NOT FIND_IN_SET(engine, @@disabled_storage_engines)`) {
+		return
+	}
+	if r.holds(`@@log_bin`) {
+		r.refuse(allowsOtherEngines, setGlobal("enforce_gtid_consistency = ON"))
+	} else {
+		r.refuse(allowsOtherEngines+restart, "disabled_storage_engines = ARCHIVE,BLACKHOLE,CSV,FEDERATED,MEMORY,MRG_MYISAM,MyISAM")
+	}
+}
+
 // mostFixes bounds the tables that an error lists.
 const mostFixes = 50
 

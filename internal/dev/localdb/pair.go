@@ -79,7 +79,7 @@ func (p *Pair) startSemiSynchronous(kind Kind) error {
 	p.Primary.standby = p.Standby.socket()
 	change := `CHANGE MASTER TO MASTER_USE_GTID = no`
 	if kind == MySQL {
-		change = `CHANGE REPLICATION SOURCE TO SOURCE_AUTO_POSITION = 1`
+		change = `CHANGE REPLICATION SOURCE TO SOURCE_AUTO_POSITION = 1, SOURCE_SSL = 0`
 	}
 	return p.Standby.do(fmt.Sprintf(`%s, MASTER_HOST = '127.0.0.1', MASTER_PORT = %d, MASTER_USER = 'root', MASTER_CONNECT_RETRY = 1`, change, port), `START SLAVE`)
 }

@@ -1,0 +1,5 @@
+package reserve_test
+
+import "testing"
+
+func TestTablesFromADumpOfTheSchemaOpen(t *testing.T) { dialect.TablesFromADumpOfTheSchemaOpen(t) }
