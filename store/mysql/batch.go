@@ -20,6 +20,12 @@ func do(statement string) step { return step{text: statement} }
 // ask is a query that has one row.
 func ask(query string, columns ...any) step { return step{text: query, columns: columns} }
 
+// askOfSettings is ask for a condition that reads no table. Only the limit on rows could hinder that, so its verb is in lower
+// case, and [joinForMySQL] adds no hints.
+func askOfSettings(condition string, holds *bool) step {
+	return ask(`select `+condition+` AS holds LIMIT 1`, holds)
+}
+
 // refuseIf keeps the later steps from running if a condition holds. A batch may have only one.
 func (f *flavor) refuseIf(condition string, refusal error) step {
 	s := f.fail(condition)
@@ -37,15 +43,23 @@ func (f *flavor) together(ctx context.Context, conn *sql.Conn, in *session, step
 			queries = append(queries, s)
 		}
 	}
-	rows, err := conn.QueryContext(ctx, f.join(statements, in))
-	if err == nil {
-		err = scanResults(rows, queries)
-		err = cmp.Or(rows.Err(), err, rows.Close())
-	}
+	err := send(ctx, conn, f.join(statements, in), queries)
 	if refusal != nil && number(err) == f.failure {
 		return refusal
 	}
 	return err
+}
+
+func send(ctx context.Context, conn *sql.Conn, batch string, queries []step) error {
+	if queries == nil { // package sql gives each query a goroutine
+		return exec(ctx, conn, batch)
+	}
+	rows, err := conn.QueryContext(ctx, batch)
+	if err != nil {
+		return err
+	}
+	err = scanResults(rows, queries)
+	return cmp.Or(rows.Err(), err, rows.Close())
 }
 
 func scanResults(rows *sql.Rows, queries []step) error {

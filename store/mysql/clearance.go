@@ -17,6 +17,7 @@ type petition struct {
 	part       keelwright.Part
 	copy       string   // rows for keelwright_copy, if it needs any
 	services   []string // that those add to the glossary
+	isCounted  bool     // a precedent stands for its count of migrations
 	needsFloor bool     // it has not read that itself. If its reads lock, that would be in Forget's way.
 }
 
@@ -29,6 +30,28 @@ type clearance struct {
 
 func (c clearance) isBelowFloor(part keelwright.Part) bool {
 	return string(sqlstore.Key(part)) < c.floors[string(seriesOf(part))]
+}
+
+// clear asks only for what no precedent stands for.
+func (t *transaction) clear(ctx context.Context, p petition) (c clearance, err error) {
+	s, ran, counted := t.store, t.session.swapRecord(record{}), time.Now()
+	isComparable := t.isShort() && !ran.isPartial && !p.needsFloor
+	if isComparable {
+		if earlier, found := t.findPrecedent(ran.statements); found {
+			counted, p.isCounted = earlier, true
+		}
+	}
+	if c.life = t.session.life; !p.isCounted || p.copy != "" {
+		c, err = s.petition(ctx, p)
+	}
+	if p.isCounted {
+		c.current = t.survey
+		s.cleared.Store(new(time.Now()))
+	}
+	if t.life = c.life; isComparable && c.current != nil {
+		t.shown = precedent{statements: ran.statements, counted: counted}
+	}
+	return c, err
 }
 
 // petition keeps those that need no copy from waiting for another's flush.
@@ -53,7 +76,9 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	}
 	var copies []string
 	var works []keelwright.Part
+	isCounted := true
 	for _, p := range petitions {
+		isCounted = isCounted && p.isCounted
 		if p.copy != "" {
 			copies = append(copies, p.copy)
 		}
@@ -63,7 +88,12 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 	}
 	latest := s.surveyed.Load()
 	var now reading
-	steps := now.steps(session, latest)
+	var steps []step
+	if isCounted {
+		steps = []step{ask(`SELECT `+provided(`NOT @@read_only`, serverLife), &now.life)}
+	} else {
+		steps = now.steps(session, latest)
+	}
 	if works != nil {
 		var series, below string
 		c.floors = map[string]string{}
@@ -74,10 +104,13 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 		// A copy is before its part in the log, so a server that has the part has the copy. After a switchover, a privileged
 		// user's row would reach no other server.
 		slices.Sort(copies)
-		steps = append(steps, s.flavor.refuseIf(`@@read_only`, errReadOnly), do(`INSERT IGNORE INTO keelwright_copy VALUES `+strings.Join(copies, ",")))
+		if !isCounted {
+			steps = append(steps, s.flavor.refuseIf(`@@read_only`, errReadOnly))
+		}
+		steps = append(steps, do(`INSERT IGNORE INTO keelwright_copy VALUES `+strings.Join(copies, ",")))
 	}
 	err = s.flavor.together(ctx, conn, nil, steps...)
-	if now.readOnly || errors.Is(err, errReadOnly) { // a new connection may reach the new primary
+	if now.readOnly || errors.Is(err, errReadOnly) || number(err) == outOfRange { // a new connection may reach the new primary
 		retire(conn)
 		return c, errReadOnly
 	}

@@ -52,6 +52,9 @@ func (c *session) watchRows() (conflict func() error) {
 
 // notice sees the error of each statement, and returns it.
 func (c *session) notice(err error) error {
+	if err != nil && err != driver.ErrSkip {
+		c.noteFailure()
+	}
 	if number(err) == unknownVariable && c.semiSync != noSemiSync && strings.Contains(err.Error(), c.semiSync.name("")) {
 		_ = c.notePluginChange()
 	}
@@ -80,6 +83,7 @@ func (c *session) ExecContext(ctx context.Context, query string, args []driver.N
 	if err := c.checkSingle(ctx, query); err != nil {
 		return nil, err
 	}
+	c.record(query)
 	end := c.watch()
 	result, err := c.driverConn.ExecContext(ctx, query, args)
 	return result, c.notice(end(err))
@@ -93,6 +97,7 @@ func (c *session) QueryContext(ctx context.Context, query string, args []driver.
 }
 
 func (c *session) watchQuery(query string, send func() (driver.Rows, error)) (driver.Rows, error) {
+	c.record(query)
 	end := c.watch()
 	rows, err := send()
 	if err != nil {
@@ -104,7 +109,7 @@ func (c *session) watchQuery(query string, send func() (driver.Rows, error)) (dr
 func (c *session) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
 	statement, err := c.driverConn.PrepareContext(ctx, query)
 	if err != nil {
-		return nil, err
+		return nil, c.notice(err)
 	}
 	return watchedStmt{statement.(driverStmt), c, query}, nil
 }
@@ -116,6 +121,7 @@ type watchedStmt struct {
 }
 
 func (s watchedStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
+	s.conn.record(s.query)
 	end := s.conn.watch()
 	result, err := s.driverStmt.ExecContext(ctx, args)
 	return result, s.conn.notice(end(err))

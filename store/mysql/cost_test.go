@@ -76,7 +76,7 @@ func runs(work func(context.Context, *sql.DB, keelwright.Request) error) func(*t
 func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 	t.Parallel()
 	for name, limit := range map[string]sqltest.Cost{
-		"a handler": {Statements: either(6, 19), RoundTrips: 6, Flushes: 2, MeanFlushes: 2},
+		"a handler": {Statements: either(6, 18), RoundTrips: 6, Flushes: 2, MeanFlushes: 2},
 		"a step":    {Statements: either(7, 25), RoundTrips: 7, Flushes: 3},
 		"joined":    {Statements: either(7, 25), RoundTrips: 7, Flushes: 3},
 	} {
@@ -84,6 +84,36 @@ func TestAPartOfTwoStatementsCostsNoMoreThanItDid(t *testing.T) {
 			db := dialect.Apart(t, "log_bin=binlog", "sync_binlog=1").Database(t)
 			db.Do(`INSERT INTO counts VALUES ('stock', 0)`)
 			db.Cost(interfaces[name]).Within(t, limit)
+		})
+	}
+}
+
+// Each part is prepared while the one before is held, as in a busy store, and so has a precedent.
+func TestAPartOfTwoStatementsCostsLessBesideAnother(t *testing.T) {
+	onlyMySQL(t, "short path")
+	t.Parallel()
+	handler := func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		_, updating := tx.ExecContext(ctx, `UPDATE counts SET n = n + 1 WHERE k = ?`, fmt.Sprint("stock", req.Tx[27]%2))
+		_, inserting := tx.ExecContext(ctx, `INSERT INTO counts VALUES (?, 1)`, string(req.Payload))
+		return errors.Join(updating, inserting)
+	}
+	for isStep, limit := range map[bool]sqltest.Cost{
+		false: {Statements: 12, RoundTrips: 5, Flushes: 2},
+		true:  {Statements: 16, RoundTrips: 7, Flushes: 3},
+	} {
+		t.Run(fmt.Sprint("step=", isStep), func(t *testing.T) {
+			db := dialect.AsService().Apart(t, "log_bin=binlog", "sync_binlog=1").Database(t)
+			db.Do(`INSERT INTO counts VALUES ('stock0', 0), ('stock1', 0)`)
+			db.Cost(func(t *testing.T, dsn string) func(int) {
+				store, ctx := open(t, dsn, handler), context.Background()
+				commitLast := func() error { return nil }
+				t.Cleanup(func() { sqltest.Check(t, commitLast()) })
+				return func(n int) {
+					req := sqltest.Request(uint32(n), fmt.Sprint(n))
+					sqltest.Check(t, errors.Join(holdEither(ctx, store, isStep, req), commitLast()))
+					commitLast = func() error { return store.Commit(ctx, req.Part) }
+				}
+			}).Within(t, limit)
 		})
 	}
 }
@@ -142,7 +172,7 @@ func TestNoPartReadsTheCatalog(t *testing.T) {
 		db.Do(`SET GLOBAL general_log = OFF`)
 		all := db.Number(`SELECT COUNT(*) FROM mysql.general_log
 			WHERE argument RLIKE 'mysql[.]proc|SHOW (CREATE|GRANTS)|_schema[.](?!global_status|session_status|user_variables|processlist` +
-			either(``, `|replication_applier|metadata_locks|data_lock_waits|threads|events_errors|events_statements_current|events_statements_summary_by_digest|setup_instruments|setup_consumers`) + `)'`)
+			either(``, `|replication_applier|metadata_locks|data_lock_waits|threads|events_errors|events_statements_current|events_statements_summary_by_digest|setup_instruments|setup_consumers|plugins`) + `)'`)
 		more, before = all-before, all
 		return more
 	}

@@ -43,6 +43,9 @@ func TestTheOldestAndTheNewestVersions(t *testing.T) {
 			dialect := dialect.OfVersion(t, version)
 			storetest.RunWork(t, func(t *testing.T) storetest.Subject { return dialect.Database(t).Store() })
 			dialect.JoinedSQLMeansWhatItDoesAlone(t, mysql.OpenDB)
+			if isMySQL {
+				aHeldPartKeepsMigrationsOut(t, dialect)
+			}
 			aCrashLosesNoVote(t, dialect)
 		})
 	}

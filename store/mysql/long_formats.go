@@ -20,7 +20,7 @@ const longFormatInterval = 2 * time.Second
 
 // A longFormat is the latest sight of such a name.
 type longFormat struct {
-	log     string // which was current just before
+	log     string // which was current just after
 	refusal error
 }
 
@@ -39,9 +39,6 @@ func (s *Store) lookForLongFormats(ctx context.Context) error {
 		return err
 	}
 	var found longFormat
-	if err := read(ctx, conn, clean, parseRelease(session.version).showBinaryLog(), []any{&found.log, new(any), new(any), new(any), new(any)}, func() {}); err != nil {
-		return err
-	}
 	var database sql.NullString
 	var statement string
 	err = read(ctx, conn, clean, `SELECT schema_name, COALESCE(query_sample_text, '') FROM performance_schema.events_statements_summary_by_digest
@@ -52,12 +49,19 @@ func (s *Store) lookForLongFormats(ctx context.Context) error {
 				"TRUNCATE performance_schema.events_statements_summary_by_digest;", "FLUSH BINARY LOGS;")
 		}
 	})
-	if last := s.longFormat.Load(); found.refusal != nil {
+	last := s.longFormat.Load()
+	if err != nil || found.refusal == nil && last == nil {
+		return err
+	}
+	columns := []any{&found.log, new(any), new(any), new(any), new(any)}
+	if err := read(ctx, conn, clean, parseRelease(session.version).showBinaryLog(), columns, func() {}); err != nil {
+		return err
+	} else if found.refusal != nil {
 		s.longFormat.Store(&found)
-	} else if err == nil && last != nil && last.log != found.log {
+	} else if last.log != found.log {
 		s.longFormat.Store(nil)
 	}
-	return err
+	return nil
 }
 
 // formatIn returns the format that an XA statement gives, or 0.

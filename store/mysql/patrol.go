@@ -19,9 +19,12 @@ func (s *Store) startPatrol() {
 	var running sync.WaitGroup
 	running.Go(func() {
 		began := map[statement]time.Time{}
-		for sqlstore.Sleep(ctx, stallCheckInterval) == nil {
+		for pause := stallCheckInterval; sqlstore.Sleep(ctx, pause) == nil; {
 			ctx, cancel := s.watch.Bound(ctx)
-			_ = s.endStalled(ctx, began)
+			asked := time.Now()
+			if pause = stallCheckInterval; s.endStalled(ctx, began) == nil && !s.flavor.hasCompounds {
+				pause = max(pause, untilOneMayStall(asked, began))
+			}
 			cancel()
 		}
 	})
@@ -36,6 +39,16 @@ func (s *Store) startPatrol() {
 		cancel()
 		running.Wait()
 	}
+}
+
+// untilOneMayStall is for MySQL, where each look stands alone, so none is needed before then. Its clock may gain a second.
+func untilOneMayStall(oldest time.Time, began map[statement]time.Time) time.Duration {
+	for _, at := range began {
+		if at.Before(oldest) {
+			oldest = at
+		}
+	}
+	return sqlstore.StallLimit - time.Second - time.Since(oldest)
 }
 
 // A statement is the one that a session is running, or ran last.

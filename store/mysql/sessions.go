@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/go-sql-driver/mysql"
@@ -53,6 +54,10 @@ type session struct {
 	conflict atomic.Pointer[error] // see watchRows
 	patience atomic.Int64          // see limitWaits
 	spoiled  atomic.Bool           // see watch
+
+	records   bool // see [session.record]
+	recording sync.Mutex
+	ran       record
 
 	wantsSingle bool        // see checkSingle
 	inBatch     atomic.Bool // of the store's own
@@ -117,7 +122,7 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 	if err != nil || !s.forParts {
 		return err
 	}
-	c.wantsSingle = s.store.wantsSingle
+	c.wantsSingle, c.records = s.store.wantsSingle, f.hasShortPath
 	var detaches bool
 	err = scan(ctx, c.driverConn, `SELECT `+f.settingsDigest()+`, `+f.detaches+` LIMIT 1`, &c.settings, &detaches)
 	if err == nil && detaches {

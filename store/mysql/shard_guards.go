@@ -170,12 +170,27 @@ func (g guard) isAmong(triggers []shard.Row) bool {
 	return true
 }
 
-// FindUnguarded is for [keelwright.Serve]. A table that lacks its slot's column is still being made.
+// FindUnguarded is for [keelwright.Serve]. It comes before each ordinary statement at a shard, so those share a look.
 func (s *Store) FindUnguarded(ctx context.Context) (string, error) {
 	if len(s.sharded) == 0 {
 		return "", nil
 	}
-	ctx, cancel := s.watch.Bound(ctx)
+	return s.findingUnguarded.ask(ctx, struct{}{})
+}
+
+// readGuards prepares listGuards once, since the server takes a third of its time to parse and resolve it.
+func (s *Store) readGuards(ctx context.Context) (triggers []shard.Row, err error) {
+	if s.listsGuards == nil {
+		if s.listsGuards, err = s.outcomes.PrepareContext(ctx, listGuards); err != nil {
+			return nil, err
+		}
+	}
+	return sqlwork.ScanRows(s.listsGuards.QueryContext(ctx))
+}
+
+// lookForUnguarded takes a table that lacks its slot's column for one that is still being made.
+func (s *Store) lookForUnguarded([]struct{}) (string, error) {
+	ctx, cancel := s.watch.Bound(context.Background())
 	defer cancel()
 	if !s.mayLack.Load() { // until the first move the slots settle it, and the catalog is dearer
 		if lacks, err := s.lacksASlot(ctx); !lacks && err == nil || ctx.Err() != nil {
@@ -183,12 +198,16 @@ func (s *Store) FindUnguarded(ctx context.Context) (string, error) {
 		}
 		s.mayLack.Store(true)
 	}
-	triggers, err := sqlwork.ReadRows(ctx, s.outcomes, listGuards)
+	triggers, err := s.readGuards(ctx)
 	if err != nil {
 		return "", err
 	}
 	for _, g := range s.guards("") {
 		if g.isAmong(triggers) {
+			continue
+		}
+		// Most shards have no outbox, and this says so in a fifth of the time that the catalog takes.
+		if _, err := s.outcomes.ExecContext(ctx, s.flavor.impatiently(`SELECT 1 FROM `+backquote(g.name)+` LIMIT 0`)); number(err) == unknownTable {
 			continue
 		}
 		if columns, err := sqlwork.ReadRows(ctx, s.outcomes, `SELECT '', '' FROM information_schema.columns

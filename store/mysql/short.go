@@ -58,7 +58,7 @@ func (w *work) beginShort(ctx context.Context, first []step) (begun bool, _ erro
 
 // fenceShort takes only the fence row. The work has no named lock to count, and keeps those of the store.
 func (w *work) fenceShort(req keelwright.Request) ([]step, func(error) error) {
-	return []step{w.insertFence(req, w.global)}, judgeFence
+	return []step{w.insertFence(req, w.global)}, func(err error) error { return judgeFence(explainShort(err)) }
 }
 
 // nameShort does what nameLong does, and takes the attach lock. Only an attempt that is ending can still have that.

@@ -11,6 +11,7 @@ import (
 
 // Each server keeps its default as to the binary log, which MySQL writes and MariaDB does not.
 // MySQL's threads for its redo log spin, which on cores that it shares took a third of the floor's CPU, so they are off.
+// Like each MySQL of the tests it has binlog_order_commits off, as the guide advises.
 var (
 	mariaDB = xaEngine(localdb.MariaDB, "information_schema", "innodb_log_file_size=512M")
 	mySQL   = xaEngine(localdb.MySQL, "performance_schema", "innodb_redo_log_capacity=512M", "innodb_log_writer_threads=OFF")
@@ -29,9 +30,12 @@ func xaEngine(kind localdb.Kind, statusSchema string, logSettings ...string) *en
 			return localdb.New(kind, append(logSettings, "max_connections=2000", "innodb_buffer_pool_size=1G",
 				"innodb_flush_log_at_trx_commit=1", "character_set_server=utf8mb4", "transaction_isolation=READ-COMMITTED")...)
 		},
+		serviceDSN: func(dir, database string) string {
+			return localdb.Address{Kind: kind, Dir: dir}.AsService().DSN(database)
+		},
 		dsn: func(dir, database string) string { return localdb.Address{Kind: kind, Dir: dir}.DSN(database) },
 		create: func(s *server, database string, with settings) error {
-			return errors.Join(s.Create(database), s.run(database, append(unrelatedTables(with.Tables, "bigint AUTO_INCREMENT"), stockTable, bookingsTable,
+			return errors.Join(s.CreateForService(database), s.run(database, append(unrelatedTables(with.Tables, "bigint AUTO_INCREMENT"), stockTable, bookingsTable,
 				fmt.Sprintf(`INSERT INTO stock SELECT n - 1, %d FROM JSON_TABLE(CONCAT('[', REPEAT('0,', %d), '0]'), '$[*]' COLUMNS (n FOR ORDINALITY)) AS numbers`,
 					stocked, with.rows()-1))...))
 		},

@@ -133,7 +133,11 @@ func (t *trial) makeDatabases() error {
 			return err
 		}
 		t.onClose(func() error { return s.drop(s, name) })
-		t.databases = append(t.databases, s.dsn(dirs[i%t.Servers], name))
+		dsn := s.dsn
+		if s.serviceDSN != nil {
+			dsn = s.serviceDSN
+		}
+		t.databases = append(t.databases, dsn(dirs[i%t.Servers], name))
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type engine struct {
 
 	start func(settings) (*localdb.Server, error)
 	dsn   func(dir, database string) string
+	// serviceDSN, if there is one, is for a user who has only the guide's grants.
+	serviceDSN func(dir, database string) string
 	// create makes a database with the job's tables, full of stock, and with the unrelated tables.
 	create func(s *server, database string, with settings) error
 	// drop removes it, though its services have been killed.

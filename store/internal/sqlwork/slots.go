@@ -65,8 +65,12 @@ type Querier interface {
 }
 
 // ReadRows runs a query whose columns are a key and a value.
-func ReadRows(ctx context.Context, db Querier, query string, args ...any) (found []shard.Row, err error) {
-	rows, err := db.QueryContext(ctx, query, args...)
+func ReadRows(ctx context.Context, db Querier, query string, args ...any) ([]shard.Row, error) {
+	return ScanRows(db.QueryContext(ctx, query, args...))
+}
+
+// ScanRows is [ReadRows] for a query that has been sent.
+func ScanRows(rows *sql.Rows, err error) (found []shard.Row, _ error) {
 	if err != nil {
 		return nil, err
 	}
