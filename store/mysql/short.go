@@ -58,7 +58,21 @@ func (w *work) beginShort(ctx context.Context, first []step) (begun bool, _ erro
 
 // fenceShort takes only the fence row. The work has no named lock to count, and keeps those of the store.
 func (w *work) fenceShort(req keelwright.Request) ([]step, func(error) error) {
-	return []step{w.insertFence(req, w.global)}, func(err error) error { return judgeFence(explainShort(err)) }
+	return []step{w.insertFence(req, w.global)}, judgeFence
+}
+
+// withFloor has work whose reads do not lock read the floor itself, after its fence row. It then has that table's
+// metadata lock, as a precedent needs. The query is a statement of its own, since within any other it would lock the row.
+// It is in lower case for the same reason as [askOfSettings].
+func withFloor(part keelwright.Part, fence []step, fenced func(error) error) ([]step, func(error) error) {
+	var below string
+	query := `select below FROM keelwright_floor WHERE series = ` + literal(seriesOf(part)) + ` LIMIT 1`
+	return append(fence, step{text: query, columns: []any{&below}, each: func() {}}), func(err error) error {
+		if err == nil && string(sqlstore.Key(part)) < below {
+			return sqlstore.ErrInspect
+		}
+		return fenced(err)
+	}
 }
 
 // nameShort does what nameLong does, and takes the attach lock. Only an attempt that is ending can still have that.
