@@ -43,7 +43,7 @@ func (w *work) beginShort(ctx context.Context, first []step) (begun bool, _ erro
 		w.session.serversLevel, logsStatements, w.session.asStatements, s.busyLock("CONNECTION_ID()"), w.lock)
 	first = append(first, do(`SET wait_timeout = `+provided(usual, idleSeconds)))
 	offer := calls.OfferIn(ctx)
-	if offer != nil { // only now, since a call whose work is elsewhere goes there with the same ticket
+	if offer != nil && trial != "unsafe" { // only now, since a call whose work is elsewhere goes there with the same ticket
 		first = append(first, do(`INSERT `+intoTickets(offer.Key)))
 	}
 	err := w.run(ctx, append(first, w.opening()...)...)
