@@ -72,7 +72,7 @@ func (ld *leader) answered(c *coordination, from protocol.Member) {
 	ld.peers.count(&c.tally, c.epoch.series, from)
 	if !before && ld.peers.isMajority(c.tally.Heard()) {
 		ld.takeover.noteLag(c.askedAt)
-		ld.admission.limit.Answered(ld.now, c.enteredAt, ld.now-c.askedAt)
+		ld.admission.limit.Answered(ld.now, c.enteredAt, ld.now-ld.admission.timedFrom(c))
 	}
 }
 
