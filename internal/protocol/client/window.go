@@ -139,6 +139,9 @@ func (c *Client) shed(e *request) {
 
 func (c *Client) hasRoom(e *request) bool {
 	w := e.window
+	if first := c.Next(e.submit.ID.Epoch.Series, 0); first != routing.Nobody {
+		w.Crowded = c.Swamped(first)
+	}
 	return w.bytes < maxWindowBytes && w.Admits(c.Now, w.InFlight, c.PassOver(&e.Route, e.submit.ID.Epoch.Series))
 }
 

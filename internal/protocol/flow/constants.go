@@ -69,6 +69,9 @@ const (
 	// LeastInFlight is the floor of every limit. Only a congested link or a time-out brings one so low.
 	LeastInFlight = 32
 
+	// leastInCrowd replaces that for a client whose acceptors are swamped.
+	leastInCrowd = 2
+
 	// leastWhenLate is the floor for late answers alone. With so little in flight they are more likely
 	// due to a slow disk or a slow handler than to a queue, and a lower limit would not hurry them.
 	leastWhenLate = 128

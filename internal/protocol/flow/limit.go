@@ -17,6 +17,7 @@ type Limit struct {
 	Pool     // the work in flight
 	Max      int
 	Strict   bool // work is being refused anyway, so queues may take only a third of MaxQueueTime
+	Crowded  bool // its owner is one of hundreds, whose floors would add up to an overload
 	resting  int
 	unloaded time.Duration // how long an answer takes with no queue
 	cutAt    protocol.Time // a cut shows only in requests made after it, so earlier ones are not timed
@@ -49,7 +50,7 @@ func (l *Limit) Admits(now protocol.Time, part int, behind time.Duration) bool {
 	limit := l.Max
 	if behind >= CongestedAfter {
 		// The limit comes down too, or all that has waited meanwhile would flood in when the link clears.
-		limit, l.Max = LeastInFlight, max(min(l.Max, l.Total), LeastInFlight)
+		limit, l.Max = l.floor(), max(min(l.Max, l.Total), l.floor())
 	}
 	if l.Fits(part, 1, limit) {
 		return true
@@ -82,7 +83,7 @@ func (l *Limit) Add(part *int, n int) {
 
 // SentBack says that one request in flight found no room further on. Nothing takes its place, or is
 // added to the rest, until the next prompt answer.
-func (l *Limit) SentBack() { l.Max = max(min(l.Max, l.Total-1), LeastInFlight) }
+func (l *Limit) SentBack() { l.Max = max(min(l.Max, l.Total-1), l.floor()) }
 
 // Answered takes the time that a request spent in the bottleneck that this limit protects. Time that it
 // spent waiting for something else must be left out, or one stuck service would hold back all the others.
@@ -112,7 +113,7 @@ func (l *Limit) Answered(now, askedAt protocol.Time, took time.Duration) {
 		l.proven = min(l.Total*5/4, l.Max)
 	}
 	times := min(max(float64(l.allowed())/float64(mean), 1.125), 1+float64(now-l.beganAt)/float64(MaxQueueTime), 2)
-	l.set(now, min(int(float64(l.Max)*times), max(2*l.peak, l.resting)))
+	l.set(now, min(max(int(float64(l.Max)*times), l.Max+1), max(2*l.peak, l.resting)))
 }
 
 // Resumed is Answered for a request whose work may have begun earlier, for somebody else. If that is quick, it
@@ -152,6 +153,13 @@ func (l *Limit) TimedOut(now, askedAt protocol.Time) {
 	}
 }
 
+func (l *Limit) floor() int {
+	if l.Crowded {
+		return leastInCrowd
+	}
+	return LeastInFlight
+}
+
 func (l *Limit) allowed() time.Duration {
 	if l.Strict {
 		return l.unloaded*3/2 + MaxQueueTime/3
@@ -170,7 +178,7 @@ func (l *Limit) late(now protocol.Time, took time.Duration, floor int) {
 
 // set begins a round.
 func (l *Limit) set(now protocol.Time, limit int) {
-	l.Max = min(max(limit, LeastInFlight), maxLimit)
+	l.Max = min(max(limit, l.floor()), maxLimit)
 	l.beganAt, l.peak, l.lateSince, l.turnedAway = now, min(l.Total, l.Max), 0, false
 	l.answers, l.sum = 0, 0
 }
