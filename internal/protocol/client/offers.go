@@ -20,7 +20,7 @@ func (c *Client) publishEpochs() {
 	epochs, served := make([]protocol.Epoch, 0, 64), false
 	for _, id := range c.Online {
 		m := c.ContactOf(id)
-		if served = served || m.Serving(); c.offers(id) {
+		if served = served || m.Serving(); c.offers(id) && !(c.isFull(id) && c.roomIn(id.Group())) {
 			epochs = append(epochs, m.Notice.Epoch)
 		}
 	}
@@ -69,4 +69,8 @@ func (c *Client) passOn(e *request, from protocol.AcceptorID) bool {
 	}
 	c.dispatch(e)
 	return true
+}
+
+func (c *Client) roomIn(g protocol.GroupID) bool {
+	return slices.ContainsFunc(c.Online, func(id protocol.AcceptorID) bool { return id.Group() == g && c.offers(id) && !c.isFull(id) })
 }
