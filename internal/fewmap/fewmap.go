@@ -5,7 +5,11 @@
 // journal/a-cold-service.md has the measurements.
 package fewmap
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/keelwright/keelwright/internal/spare"
+)
 
 const few = 12
 
@@ -94,5 +98,13 @@ func (m *Map[K, V]) All() iter.Seq2[K, V] {
 				return
 			}
 		}
+	}
+}
+
+// ListHot implements [spare.HotLister], with room for a few more entries.
+func (m *Map[K, V]) ListHot(s *spare.HotSet) {
+	spare.HotFields(s, m, &m.first[min(m.n+spare.Few, few-1)])
+	if m.spilled {
+		spare.HotMap(s, m.rest)
 	}
 }

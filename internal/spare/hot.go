@@ -1,6 +1,10 @@
 package spare
 
-import "unsafe"
+import (
+	"context"
+	"reflect"
+	"unsafe"
+)
 
 // A service that has slept for a few milliseconds finds its caches and its address translations gone. On a virtual
 // machine each pointer that it then follows takes about 500 ns, one after another. Asked for side by side, the same
@@ -8,10 +12,13 @@ import "unsafe"
 
 const (
 	lineBytes = 64
-	maxLines  = 320
+	maxRuns   = 256
 
-	// maxLinesEach bounds what is taken of one object. The rest of its page is then much cheaper to reach anyway.
-	maxLinesEach = 4
+	// maxLinesEach bounds what is taken of one object.
+	maxLinesEach = 24
+
+	// A goroutine's calls reach about this far below the frame that fetches, and return through this much above it.
+	stackBelow, stackAbove = 4 << 10, 1 << 10
 )
 
 // A HotLister adds the memory that it uses in nearly every turn to a set.
@@ -21,34 +28,51 @@ type HotLister interface{ ListHot(*HotSet) }
 //
 // It holds addresses as numbers, and never reads through them. So one that is stale or wrong only wastes a moment.
 type HotSet struct {
-	n     int
-	lines [maxLines]uintptr
+	n    int
+	runs [maxRuns]uintptr // each is the address of a line, plus the number of lines from there
 }
 
 // Clear empties the set.
 func (s *HotSet) Clear() { s.n = 0 }
 
-// Fetch begins to load the lines, and does not wait for them.
-func (s *HotSet) Fetch() { prefetch(s.lines[:s.n]) }
+// Fetch begins to load the lines, and the caller's stack. It does not wait for them.
+func (s *HotSet) Fetch() {
+	var stack [2]uintptr
+	here := uintptr(unsafe.Pointer(&stack))
+	stack = [...]uintptr{run(here-stackBelow/2, stackBelow/2+stackAbove), run(here-stackBelow, stackBelow/2)}
+	prefetch(stack[:])
+	prefetch(s.runs[:s.n])
+}
+
+// run describes from 1 to 63 lines.
+func run(from, size uintptr) uintptr {
+	first := from &^ (lineBytes - 1)
+	return first + (from+size-first+lineBytes-1)/lineBytes
+}
 
 func (s *HotSet) add(p unsafe.Pointer, size uintptr) {
-	first := uintptr(p) &^ (lineBytes - 1)
-	end := min(uintptr(p)+size, first+maxLinesEach*lineBytes)
-	for line := first; p != nil && line < end && s.n < maxLines; line += lineBytes {
-		s.lines[s.n] = line
+	if p != nil && size > 0 && s.n < maxRuns {
+		s.runs[s.n] = run(uintptr(p), min(size, (maxLinesEach-1)*lineBytes))
 		s.n++
 	}
 }
 
-// Hot adds the start of an object, unless it is nil.
+// Hot adds an object, or the start of a large one, unless it is nil.
 func Hot[T any](s *HotSet, p *T) { s.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
-// HotStart adds the start of a slice's array.
-func HotStart[T any](s *HotSet, slice []T) {
-	if cap(slice) > 0 {
-		s.add(unsafe.Pointer(unsafe.SliceData(slice)), 1)
-	}
+// HotFields adds the fields of a struct from one up to another, which is left out.
+func HotFields[A, B any](s *HotSet, from *A, until *B) {
+	s.add(unsafe.Pointer(from), uintptr(unsafe.Pointer(until))-uintptr(unsafe.Pointer(from)))
 }
+
+// HotFirst adds the first n places of a slice's array, as far as it has them.
+func HotFirst[T any](s *HotSet, slice []T, n int) {
+	first := unsafe.SliceData(slice)
+	s.add(unsafe.Pointer(first), uintptr(min(n, cap(slice)))*unsafe.Sizeof(*first))
+}
+
+// HotStart adds the start of a slice's array.
+func HotStart[T any](s *HotSet, slice []T) { HotFirst(s, slice, 1) }
 
 // HotEnd adds the place at which a slice will be appended to.
 func HotEnd[T any](s *HotSet, slice []T) { HotStart(s, slice[len(slice):]) }
@@ -56,13 +80,12 @@ func HotEnd[T any](s *HotSet, slice []T) { HotStart(s, slice[len(slice):]) }
 // HotFunc adds the variables that f has captured. It must be a function, or nil.
 func HotFunc[F any](s *HotSet, f F) { s.add(*(*unsafe.Pointer)(unsafe.Pointer(&f)), 1) }
 
-// AddBoxed adds the start of the value in an interface, and whatever that lists if it is a [HotLister].
+// AddBoxed adds whatever x lists if it is a [HotLister], or else what it points to.
 func (s *HotSet) AddBoxed(x any) {
-	for _, word := range (*[2]unsafe.Pointer)(unsafe.Pointer(&x)) { // its type, and its value
-		s.add(word, 1)
-	}
 	if l, ok := x.(HotLister); ok {
 		l.ListHot(s)
+	} else if v := reflect.ValueOf(x); v.Kind() == reflect.Pointer {
+		s.add(v.UnsafePointer(), v.Type().Elem().Size())
 	}
 }
 
@@ -80,6 +103,7 @@ const Few = 4
 // ListHot implements [HotLister], with the objects that will be given out next.
 func (l *List[T]) ListHot(s *HotSet) {
 	Hot(s, &l.n)
+	HotStart(s, l.items[max(l.n-1, 0):])
 	for _, x := range l.items[max(l.n-Few, 0):l.n] {
 		Hot(s, x)
 	}
@@ -87,3 +111,16 @@ func (l *List[T]) ListHot(s *HotSet) {
 
 // ListHot implements [HotLister].
 func (b *Block[T]) ListHot(s *HotSet) { HotStart(s, b.free) }
+
+// HotMethods adds the table through which an interface's methods are called. I must be an interface type.
+func HotMethods[I any](s *HotSet, x I) { s.add(*(*unsafe.Pointer)(unsafe.Pointer(&x)), lineBytes) }
+
+// HotContext adds a context and those that it wraps, as far as each begins with the next.
+func HotContext(s *HotSet, ctx context.Context) {
+	for v := reflect.ValueOf(ctx); v.Kind() == reflect.Pointer && !v.IsNil(); {
+		s.add(v.UnsafePointer(), lineBytes)
+		if v = v.Elem(); v.Kind() == reflect.Struct && v.NumField() > 0 && v.Field(0).Kind() == reflect.Interface {
+			v = v.Field(0).Elem()
+		}
+	}
+}

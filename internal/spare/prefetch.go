@@ -3,4 +3,4 @@
 package spare
 
 //go:noescape
-func prefetch(lines []uintptr)
+func prefetch(runs []uintptr)

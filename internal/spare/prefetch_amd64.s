@@ -2,19 +2,24 @@
 
 #include "textflag.h"
 
-// func prefetch(lines []uintptr)
+// func prefetch(runs []uintptr)
 TEXT ·prefetch(SB), NOSPLIT, $0-24
-	MOVQ lines_base+0(FP), SI
-	MOVQ lines_len+8(FP), CX
+	MOVQ runs_base+0(FP), SI
+	MOVQ runs_len+8(FP), CX
 
-next:
-	TESTQ      CX, CX
-	JZ         done
-	MOVQ       (SI), AX
+run:
+	TESTQ CX, CX
+	JZ    done
+	MOVQ  (SI), AX
+	ADDQ  $8, SI
+	DECQ  CX
+
+line:
 	PREFETCHT0 (AX)
-	ADDQ       $8, SI
-	DECQ       CX
-	JMP        next
+	ADDQ       $63, AX // the next line, and one fewer to go
+	TESTQ      $63, AX
+	JNZ        line
+	JMP        run
 
 done:
 	RET

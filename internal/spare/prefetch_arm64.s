@@ -2,17 +2,22 @@
 
 #include "textflag.h"
 
-// func prefetch(lines []uintptr)
+// func prefetch(runs []uintptr)
 TEXT ·prefetch(SB), NOSPLIT, $0-24
-	MOVD lines_base+0(FP), R0
-	MOVD lines_len+8(FP), R1
+	MOVD runs_base+0(FP), R0
+	MOVD runs_len+8(FP), R1
 
-next:
+run:
 	CBZ    R1, done
 	MOVD.P 8(R0), R2
-	PRFM   (R2), PLDL1KEEP
 	SUB    $1, R1
-	B      next
+
+line:
+	PRFM (R2), PLDL1KEEP
+	ADD  $63, R2         // the next line, and one fewer to go
+	TST  $63, R2
+	BNE  line
+	B    run
 
 done:
 	RET

@@ -6,7 +6,8 @@ import "github.com/keelwright/keelwright/internal/spare"
 func (t *Table[W]) ListHot(s *spare.HotSet) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	spare.Hot(s, t)
+	spare.HotFields(s, t, &t.entries)
+	t.entries.ListHot(s)
 	spare.Hot(s, t.latest)
 	spare.HotStart(s, t.ended.newer.slots)
 	spare.HotStart(s, t.ended.older.slots)

@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/keelwright/keelwright/internal/spare"
+import (
+	"crypto/cipher"
+
+	"github.com/keelwright/keelwright/internal/spare"
+)
 
 const (
 	// relistEvery is how many fetches a list of memory serves for. Buffers and spare objects move, but slowly.
@@ -8,6 +12,9 @@ const (
 
 	// A turn looks at each session, and a service has one to each acceptor of a group or two.
 	fewHotSessions = 6
+
+	// smallPacket is about the size of one with a prepare and an outcome.
+	smallPacket = 320
 )
 
 // warming is a Loop's list of the memory that its turns use; see [spare.HotSet].
@@ -37,48 +44,56 @@ func (l *Loop) relist() {
 	}
 	w.uses = 0
 	s.Clear()
+	spare.HotFields(s, l, &w.set)
 	l.socket.listHot(s)
 	l.endpoint.listHot(s)
 	spare.HotFunc(s, l.step)
 	w.list(s)
 	spare.HotFunc(s, l.emit)
-	spare.HotStart(s, l.sender.batch.packets)
-	spare.HotStart(s, l.sender.batch.memory)
+	spare.HotFirst(s, l.sender.batch.packets, 2)
+	spare.HotFirst(s, l.sender.batch.memory, smallPacket)
+	spare.HotMethods(s, l.sender.writer)
 	s.AddBoxed(l.sender.writer)
 	spare.Hot(s, l.alarm)
 	spare.Hot(s, l.watchdog)
 }
 
 func (e *Endpoint) listHot(s *spare.HotSet) {
-	spare.Hot(s, &e.cfg)
-	spare.Hot(s, &e.byPeer)
-	spare.Hot(s, &e.byID)
-	spare.Hot(s, &e.frameIn[0])
-	spare.Hot(s, &e.frameOut[0])
-	spare.Hot(s, &e.packetOut[0])
+	spare.HotFields(s, e, &e.refused)
+	spare.Hot(s, &e.buffers)
+	spare.HotFirst(s, e.frameIn[:], smallPacket)
+	spare.HotFirst(s, e.frameOut[:], smallPacket/2)
+	spare.HotFirst(s, e.packetOut[:], smallPacket/2)
 	spare.Hot(s, &e.port.origin)
+	spare.HotMethods(s, e.handler)
+	spare.HotStart(s, shortLink.steps)
+	spare.Hot(s, &burstPackets)
 	spare.HotStart(s, e.dials)
 	for _, d := range e.dials[:min(len(e.dials), fewHotSessions)] {
-		spare.Hot(s, &d.attempt)
+		spare.Hot(s, d)
 	}
 	for _, session := range e.timers[:min(len(e.timers), fewHotSessions)] {
-		spare.Hot(s, &session.heardAt)
+		spare.Hot(s, &session.e)
+		spare.HotFields(s, &session.heardAt, &session.sealer)
+		spare.Hot(s, &session.out[laneUrgent].prompt)
+		spare.Hot(s, &session.out[laneBulk].prompt)
+		spare.HotFields(s, &session.rtt, &session.dirty)
 	}
 	if n := len(e.buffers.free); n > 0 {
 		spare.Hot(s, &e.buffers.free[n-1])
-		spare.HotStart(s, e.buffers.free[n-1])
+		spare.HotFirst(s, e.buffers.free[n-1], smallPacket/2)
 	}
 }
 
 // ListSession adds the memory of p's session to a set.
 func (e *Endpoint) ListSession(s *spare.HotSet, p Peer) {
 	if session := e.byPeer.Get(p); session != nil {
-		spare.Hot(s, session)
-		spare.Hot(s, &session.sealer)
-		spare.Hot(s, &session.out[laneUrgent])
-		spare.Hot(s, &session.rtt)
-		spare.HotStart(s, session.out[laneUrgent].queue)
-		s.AddBoxed(session.opener.cached[0].aead)
-		s.AddBoxed(session.sealer.cached[0].aead)
+		spare.HotFields(s, session, &session.sealer)
+		spare.HotFields(s, &session.sealer, &session.dirty)
+		spare.HotFirst(s, session.out[laneUrgent].queue, 2)
+		for _, aead := range [...]cipher.AEAD{session.opener.cached[0].aead, session.sealer.cached[0].aead} {
+			spare.HotMethods(s, aead)
+			s.AddBoxed(aead)
+		}
 	}
 }

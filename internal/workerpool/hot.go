@@ -9,6 +9,7 @@ func (p *Pool[J]) ListHot(s *spare.HotSet) {
 	spare.Hot(s, p)
 	spare.HotStart(s, p.room)
 	spare.HotStart(s, p.finished)
+	spare.HotMethods(s, p.Lender)
 	p.contexts.ListHot(s)
 	spare.HotFunc(s, p.borrower)
 	spare.HotFunc(s, p.run)

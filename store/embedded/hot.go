@@ -13,10 +13,11 @@ func (db memory) ListHot(s *spare.HotSet) {
 		return
 	}
 	defer db.mu.Unlock()
-	spare.Hot(s, db.DB)
-	spare.Hot(s, &db.rows)
-	spare.Hot(s, &db.held)
-	spare.Hot(s, &db.fence)
+	spare.HotFields(s, db.DB, &db.held)
+	db.held.ListHot(s)
+	db.handling.ListHot(s)
+	spare.HotFields(s, &db.fence, &db.changes)
+	spare.Hot(s, &keptPrefix)
 	s.AddBoxed(db.life)
 	spare.HotFunc(s, db.handler)
 	db.txs.ListHot(s)
@@ -32,6 +33,7 @@ func (db memory) ListHot(s *spare.HotSet) {
 		spare.HotStart(s, ef.parts.offsets.slots)
 	}
 	spare.Hot(s, db.rowFilter)
+	spare.HotStart(s, db.rowFilter.levels)
 	spare.HotStart(s, db.rows.scratch)
 	spare.HotEnd(s, db.rows.ring)
 	spare.HotStart(s, db.scratch)

@@ -9,9 +9,12 @@ import (
 // ListHot implements [spare.HotLister].
 func (p *Participant) ListHot(s *spare.HotSet) {
 	p.Router.ListHot(s)
-	spare.Hot(s, &p.pending)
-	spare.Hot(s, &p.window)
-	spare.Hot(s, &p.schedule)
+	spare.HotFields(s, &p.store, &p.pending)
+	p.pending.ListHot(s)
+	spare.HotFields(s, &p.schedule, &p.spare)
+	spare.HotFields(s, &p.storeLag, &p.showings)
+	spare.Hot(s, &p.showings)
+	spare.HotMethods(s, p.store)
 	spare.Hot(s, p.claim)
 	if spare.Hot(s, p.sharing); p.sharing != nil {
 		spare.HotMap(s, p.sharing.doubts)
@@ -22,7 +25,7 @@ func (p *Participant) ListHot(s *spare.HotSet) {
 	spare.HotStart(s, positions)
 	spare.Hot(s, first)
 	p.spare.ListHot(s)
-	for _, tx := range p.schedule.Scheduled()[:min(p.schedule.Len(), spare.Few)] { // later ones will use the same memory
+	for _, tx := range p.schedule.Scheduled()[:min(p.schedule.Len(), 2*spare.Few)] { // later ones will use the same memory
 		spare.Hot(s, tx)
 		spare.HotText(s, tx.first.service)
 	}

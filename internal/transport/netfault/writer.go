@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/spare"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/transport/alarm"
 )
@@ -20,6 +22,9 @@ type writer struct {
 	network *Network
 	socket  transport.PacketWriter
 
+	passing atomic.Bool // passed is in use
+	passed  []transport.Packet
+
 	// Only the alarm's goroutine uses these.
 	due   []*heldPacket
 	batch []transport.Packet
@@ -32,8 +37,13 @@ type writer struct {
 }
 
 func (w *writer) WritePackets(packets []transport.Packet) {
-	batch := batches.Get().(*[]transport.Packet)
-	defer batches.Put(batch)
+	batch := &w.passed
+	if w.passing.Swap(true) {
+		batch = batches.Get().(*[]transport.Packet)
+		defer batches.Put(batch)
+	} else {
+		defer w.passing.Store(false)
+	}
 	*batch = w.applyFaults((*batch)[:0], packets)
 	w.socket.WritePackets(*batch) // outside the lock, since a real socket lets threads send side by side
 }
@@ -155,4 +165,23 @@ func (h *heldPackets) Pop() any {
 	(*h)[last] = nil
 	*h = (*h)[:last]
 	return p
+}
+
+// ListHot implements [spare.HotLister].
+func (w *writer) ListHot(s *spare.HotSet) {
+	n := w.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	spare.Hot(s, w)
+	if !w.passing.Swap(true) {
+		spare.HotFirst(s, w.passed, 2)
+		w.passing.Store(false)
+	}
+	spare.HotFields(s, n, &n.links)
+	n.links.ListHot(s)
+	if n.links.Len() <= spare.Few {
+		for _, link := range n.links.All() {
+			spare.Hot(s, link)
+		}
+	}
 }

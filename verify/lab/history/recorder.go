@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/spare"
 )
 
 const extension = ".events"
@@ -202,3 +203,14 @@ func (r *Recorder) Final(tx keelwright.ID, s Service, applied int, held bool) {
 
 // Ballot records that an acceptor began a ballot above 0. It feeds a figure, and never a check.
 func (r *Recorder) Ballot(tx keelwright.ID) { r.record(&Event{Kind: Ballot, Tx: tx}) }
+
+// ListHot implements [spare.HotLister].
+func (r *Recorder) ListHot(s *spare.HotSet) {
+	if !r.mu.TryLock() {
+		return
+	}
+	defer r.mu.Unlock()
+	spare.HotFields(s, r, &r.enc.seen)
+	spare.HotStart(s, r.enc.block)
+	spare.HotEnd(s, r.enc.block)
+}

@@ -8,10 +8,12 @@ import (
 // ListHot implements [spare.HotLister].
 func (rt *Router) ListHot(s *spare.HotSet) {
 	spare.Hot(s, rt)
+	spare.HotMethods(s, rt.votes)
+	spare.HotMethods(s, rt.coalesced)
 	spare.HotStart(s, rt.Online)
 	spare.HotStart(s, rt.groups)
 	spare.HotStart(s, rt.layout.Groups)
 	for _, a := range rt.Online[:min(len(rt.Online), protocol.MaxMembers)] {
-		spare.Hot(s, &rt.ContactOf(a).peer)
+		spare.Hot(s, rt.ContactOf(a))
 	}
 }
