@@ -183,6 +183,7 @@ func (p *Participant) run(j *Job) {
 		case j.kind == prepareJob:
 			return p.cfg.Store.Prepare(j.ctx, j.request())
 		case j.kind == syncJob:
+			defer p.runner.Loop.Warm()
 			return p.cfg.Store.Sync(j.ctx)
 		case j.lacked:
 			return p.commitLacked(j.ctx, j.part)

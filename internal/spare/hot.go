@@ -3,6 +3,7 @@ package spare
 import (
 	"context"
 	"reflect"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -26,22 +27,27 @@ type HotLister interface{ ListHot(*HotSet) }
 
 // A HotSet is the lines of memory that a process will need when it wakes, in that order. The zero value is empty.
 //
-// It holds addresses as numbers, and never reads through them. So one that is stale or wrong only wastes a moment.
+// It holds addresses as numbers, and never reads through them. So one that is stale or wrong only wastes a moment,
+// and any goroutine may fetch the set while its owner changes it.
 type HotSet struct {
-	n    int
+	size atomic.Int32
 	runs [maxRuns]uintptr // each is the address of a line, plus the number of lines from there
 }
 
 // Clear empties the set.
-func (s *HotSet) Clear() { s.n = 0 }
+func (s *HotSet) Clear() { s.size.Store(0) }
 
 // Fetch begins to load the lines, and the caller's stack. It does not wait for them.
 func (s *HotSet) Fetch() {
+	n := s.size.Load()
+	if n == 0 {
+		return
+	}
 	var stack [2]uintptr
 	here := uintptr(unsafe.Pointer(&stack))
 	stack = [...]uintptr{run(here-stackBelow/2, stackBelow/2+stackAbove), run(here-stackBelow, stackBelow/2)}
+	prefetch(s.runs[:n])
 	prefetch(stack[:])
-	prefetch(s.runs[:s.n])
 }
 
 // run describes from 1 to 63 lines.
@@ -51,9 +57,9 @@ func run(from, size uintptr) uintptr {
 }
 
 func (s *HotSet) add(p unsafe.Pointer, size uintptr) {
-	if p != nil && size > 0 && s.n < maxRuns {
-		s.runs[s.n] = run(uintptr(p), min(size, (maxLinesEach-1)*lineBytes))
-		s.n++
+	if n := s.size.Load(); p != nil && size > 0 && n < maxRuns {
+		s.runs[n] = run(uintptr(p), min(size, (maxLinesEach-1)*lineBytes))
+		s.size.Store(n + 1)
 	}
 }
 

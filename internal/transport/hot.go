@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// relistEvery is how many fetches a list of memory serves for. Buffers and spare objects move, but slowly.
-	relistEvery = 32
+	// relistEvery is how many turns a list of memory serves for. Buffers and spare objects move, but slowly.
+	relistEvery = 24
 
 	// A turn looks at each session, and a service has one to each acceptor of a group or two.
 	fewHotSessions = 6
@@ -28,18 +28,14 @@ type warming struct {
 // its turns, and whatever list adds. That is called in turns.
 func (l *Loop) KeepWarm(list func(*spare.HotSet)) { l.warming.list = list }
 
-// warmUp comes before a turn. A borrower's follows a sync, in which it has slept and perhaps moved to another core.
-func (l *Loop) warmUp() {
-	if w := &l.warming; w.list != nil && (l.lendable || l.isLent()) {
-		w.set.Fetch()
-		w.uses++
-	}
-}
+// Warm fetches that memory. A borrower calls it after a sync, in which it has slept and perhaps moved to another core.
+// It may be called from any goroutine.
+func (l *Loop) Warm() { l.warming.set.Fetch() }
 
 // relist ends a turn, when all that it reads has just been used.
 func (l *Loop) relist() {
 	w, s := &l.warming, &l.warming.set
-	if w.uses < relistEvery {
+	if w.uses++; w.list == nil || w.uses < relistEvery {
 		return
 	}
 	w.uses = 0

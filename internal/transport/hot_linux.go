@@ -9,6 +9,4 @@ func (s *socket) listHot(set *spare.HotSet) {
 	spare.HotFirst(set, s.buffers[0][:], smallPacket)
 	spare.HotFirst(set, s.buffers[1][:], smallPacket)
 	spare.HotFields(set, s.out.detail(1), &s.out.headers[2])
-	spare.Hot(set, s.bell)
-	set.AddBoxed(s.poller)
 }
