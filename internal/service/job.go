@@ -12,6 +12,7 @@ import (
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/scope"
+"github.com/keelwright/keelwright/internal/spare"
 	"github.com/keelwright/keelwright/internal/steps"
 	"github.com/keelwright/keelwright/internal/workerpool"
 )
@@ -183,7 +184,8 @@ func (p *Participant) run(j *Job) {
 		case j.kind == prepareJob:
 			return p.cfg.Store.Prepare(j.ctx, j.request())
 		case j.kind == syncJob:
-			defer p.runner.Loop.Warm()
+			defer spare.Trial(1)
+defer p.runner.Loop.Warm()
 			return p.cfg.Store.Sync(j.ctx)
 		case j.lacked:
 			return p.commitLacked(j.ctx, j.part)
