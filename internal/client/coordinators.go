@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knob"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
 	machine "github.com/keelwright/keelwright/internal/protocol/client"
@@ -259,6 +260,11 @@ func pickRelay(candidates []Candidate, own protocol.AcceptorID, service string) 
 		return own
 	}
 	best, highest, name := sole.id(), uint64(0), uint64(crc32.ChecksumIEEE([]byte(service)))
+	if relayKnob == 2 {
+		return best
+	} else if relayKnob == 1 {
+		name = 0
+	}
 	for _, x := range candidates {
 		score := rand.NewPCG(name, uint64(x.id())).Uint64()
 		if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer && score >= highest {
@@ -295,3 +301,5 @@ func (x Candidate) outclasses(other Candidate) bool {
 func severalGroups(candidates []Candidate) bool {
 	return len(candidates) > 1 && candidates[0].group() != candidates[len(candidates)-1].group()
 }
+
+var relayKnob = knob.Int("RELAY", 0)

@@ -27,6 +27,8 @@ func (h *hastening) hold(interval time.Duration) time.Duration {
 	switch n := h.waiting; {
 	case n == 0:
 		return interval
+	case stepHold > 0:
+		return min(stepHold, interval)
 	case n*(n+1)/2*h.gap > interval*interval/hastenedBreakEven:
 		return 0
 	}

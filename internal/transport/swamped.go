@@ -116,7 +116,7 @@ func longestInterval(accounts int) time.Duration {
 func (s *session) lazyHold(routine bool, interval time.Duration) time.Duration {
 	switch {
 	case !s.swamped():
-		return max(min(interval*lazyIntervals, maxLazyHold), interval)
+		return max(min(2*interval*lazyIntervals, maxLazyHold), interval)
 	case routine:
 		return keepalive
 	}
