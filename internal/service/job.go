@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/keelwright/keelwright/internal/knob"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -187,7 +188,9 @@ func (p *Participant) run(j *Job) {
 		case j.kind == prepareJob:
 			return p.cfg.Store.Prepare(j.ctx, j.request())
 		case j.kind == syncJob:
-			defer p.runner.Loop.Warm()
+			if knob.Variant != 13 {
+				defer p.runner.Loop.Warm()
+			}
 			return p.cfg.Store.Sync(j.ctx)
 		case j.lacked:
 			return p.commitLacked(j.ctx, j.part)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/keelwright/keelwright/internal/knob"
 	"log/slog"
 	"slices"
 	"sync"
@@ -277,7 +278,7 @@ func (p *Participant) step(now time.Duration) time.Duration {
 		p.stop(nil)
 	}
 	p.tellTrouble(now)
-	if p.isShortBatch() && p.runner.MayBorrow() { // the turn after the batch runs the protocol's timers, and sends
+	if knob.Variant != 23 && p.isShortBatch() && p.runner.MayBorrow() { // the turn after the batch runs the protocol's timers, and sends
 		return p.handOver(now)
 	}
 	next := p.node.Step(now)

@@ -1,6 +1,7 @@
 package spare
 
 import (
+	"github.com/keelwright/keelwright/internal/knob"
 	"reflect"
 	"unsafe"
 )
@@ -40,14 +41,16 @@ func (s *HotSet) Clear() { s.n = 0 }
 //go:norace
 func (s *HotSet) Fetch() {
 	n := s.n
-	if n == 0 {
+	if n == 0 || knob.Variant == 11 {
 		return
 	}
 	var stack [2]uintptr
 	here := uintptr(unsafe.Pointer(&stack))
 	stack = [...]uintptr{run(here-stackBelow/2, stackBelow/2+stackAbove), run(here-stackBelow, stackBelow/2)}
 	prefetch(s.runs[:n])
-	prefetch(stack[:])
+	if knob.Variant != 14 && knob.Variant != 24 {
+		prefetch(stack[:])
+	}
 }
 
 // run describes from 1 to 63 lines.
@@ -58,6 +61,12 @@ func run(from, size uintptr) uintptr {
 
 func (s *HotSet) add(p unsafe.Pointer, size uintptr) {
 	if p != nil && size > 0 && s.n < maxRuns {
+		switch knob.Variant {
+		case 12:
+			size = 1
+		case 24:
+			size = min(size, 3*lineBytes)
+		}
 		s.runs[s.n] = run(uintptr(p), min(size, (maxLinesEach-1)*lineBytes))
 		s.n++
 	}
