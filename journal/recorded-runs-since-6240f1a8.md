@@ -40,3 +40,7 @@ With a whole cluster and a busy loop on one core, the first miss repeats in two 
 ## Not reached
 
 Restores and repairs, `Drain`, PgBouncer, SQL shards, standbys, reservations, joined calls, the lease, the agent and the other languages, upgrades, credentials, pauses, clocks, delayed packets, torn writes, groups of four or five, and the full rate.
+
+## After the last fix
+
+Six more recorded runs, at `1b5dda6c`, all held: 187,854 calls, 75 rounds of faults and 58 power cuts, on the embedded store, PostgreSQL and MySQL, with groups, shards and a spare. The longest lock took 1.1 s.

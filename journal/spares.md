@@ -60,6 +60,8 @@ Halving the number of series showed no gain above the noise.
 The seat was given within 0.4 s of when it was due. The rest is the spare's next offer, a second for the transactions under way, and the closing of the earlier series.
 Without an offer, the ordinary booking runs no new code. Each round of maintenance looks at six seats.
 
+On twelve cores of a busy machine, at `cbe8f0ca`, one run of the whole scenario at its full rate healed in 2.4 s, and no booking failed.
+
 ## What the simulator found
 
 Its seeds from 40,000,000,000 wait only 0.2 to 2 s, so most long faults cost a seat, and nearly every suspicion is false.
