@@ -119,7 +119,7 @@ This has [runs](runs.md), [cheaper wake-ups](a-wake-ups-cost.md) and [home group
 The machine was 25% idle. The slowest 1% had 5.5 parts, and half of them began in 14 of 1,250 spells. [Those spells](stalls.md) follow the coordinator's state machine.
 
 **Most of that gain is the host's.** On one as quiet, `6240f1a8` had 12.8 and 13.6 ms in runs of 6 s, beside 13.1 and 13.8 for a build with most of these changes. The CPU fell by about 3%.
-We then ran the whole 40 s six times, in turn with `3970b333`, and never had a quiet host for the new build. [The results](../docs/results.md#the-main-job) have each run. One had a p99 of 35 ms with only 1.6% taken, in a few long spells that we did not trace.
+We then ran the whole 40 s nine times, in turn with `3970b333`, and never had a quiet host for the new build. [The results](../docs/results.md#the-main-job) have each run. One had a p99 of 35 ms with only 1.6% taken, in a few long spells that we did not trace.
 
 Six acceptors ran in turn with `6240f1a8`, for 12 s. The seconds are those for which the machine's 32 cores waited for the host, in about 20 s.
 
