@@ -20,7 +20,7 @@ Three checks had become looser than their rules need, and are restored. No exist
 | Seeds with spares that hold messages back keep their short faults. | Needed. A message could be held into the five good seconds, which P4 does not cover. |
 | The audit's retried keys must see a repeat of a lost key, where they had to see it commit again. | It follows the copies of keys. The old excuse for a second commit stays, **so it is now wider than the rule:** it does not ask whether a service had a copy. |
 | The fleet checks that services return before clients only in a blackout with no load. | A client whose callers wait no longer yields, by design. The loaded case keeps its five seconds. |
-| The fleet's mark of open-22 is `MayFail`, and its callers poll every 20 ms in an outage, where it was 5. | Nothing that had to pass may now fail, but a fix would go unnoticed. |
+| The fleet's mark of open-22 is `MayFail`, and its callers poll every 20 ms in an outage, where it was 5. | Nothing that had to pass may now fail, but a fix would go unnoticed. The case then passed in 28 runs of 28, and the mark is now gone. |
 | CI's oldest MySQL is 8.0.33, and it adds 9.6. | The range is wider, but 8.4.0 itself no longer runs. |
 | The acceptor may import `fewmap` and `spare`. | The participant already could. |
 

@@ -15,4 +15,4 @@ On 32 cores the scenario itself settled in 4.0 s at 15,000 a second. **At its fu
 **Tried.** An eighth of the scenario on four cores of a busy machine still broke P4, with a rough version of that change and without it, and with and without [the window](../a-window-at-the-store.md). Of nine runs one passed, and the others took 6 to 28 s to settle.
 Seven had collapsed before any fault, so they cannot tell the versions apart. The two slowest led to [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md).
 
-**Test.** `TestAFleetThatIsSlowToReconnectSettlesInTime` (`verify/fleet`). Its marked case is the callers, who may still wait for 5.8 s, for a service that holds nothing. Services cost nothing there, so only `scenarios/fleet.toml` shows a saturated machine.
+**Test.** `TestAFleetThatIsSlowToReconnectSettlesInTime` (`verify/fleet`). Its callers are now answered in time, and that case must pass. An earlier build had them wait for 5.8 s, for a service that held nothing, and no rule prevents that. Services cost nothing there, so only `scenarios/fleet.toml` shows a saturated machine.

@@ -63,7 +63,7 @@ func TestAFleetThatIsSlowToReconnectSettlesInTime(t *testing.T) {
 	}
 	t.Run("its callers are answered too", func(t *testing.T) {
 		// Some wait for a service that holds nothing, and any change to what is sent alters when that returns.
-		if knownbug.MayFail(t, "open-22"); got.took[settled] > 5*time.Second {
+		if got.took[settled] > 5*time.Second {
 			t.Error(got)
 		}
 	})
