@@ -18,7 +18,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
 | [core-13](core-13-two-transactions-with-one-id.md) | A client could find two transactions with one id | fixed |
-| [core-14](core-14-a-contradicted-majority-waits.md) | A bare majority waits if a service contradicts it | the price of an odd group |
+| [core-14](core-14-a-contradicted-majority-waits.md) | A bare majority waits if a service contradicts it | open, in odd groups |
 | [core-15](core-15-a-restored-store-discarded-anothers-part.md) | A restored store still discarded a commit, under another service's credential | fixed |
 | [core-16](core-16-a-part-in-doubt-kept-every-later-list.md) | A part that waited for an operator kept every later list | fixed |
 | [core-17](core-17-a-handler-that-outlasts-the-retention.md) | A handler that outlasted the retention could leave a part for an operator | fixed |
@@ -356,7 +356,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-7](lang-7-java-serializable-pool.md) | A Java pool that was set to SERIALIZABLE got READ COMMITTED in silence | fixed |
 | [lang-8](lang-8-hung-prepare-froze-other-services.md) | A `/prepare` that hung froze the transaction's other services | fixed |
 | [lang-9](lang-9-lease-waited-for-slow-commits.md) | The lease did not end a running statement while commits were slow | fixed |
-| [lang-10](lang-10-paused-agent.md) | A request ignored its timeout while the agent was paused | fixed |
+| [lang-10](lang-10-paused-agent.md) | A request ignored its timeout while the agent was paused | partly open |
 | [lang-11](lang-11-python-forked-in-c.md) | Under uWSGI, a Python worker's requests never returned | fixed |
 | [lang-12](lang-12-threaded-python-collapses.md) | Threaded Python collapses under load when it has several cores | partly open |
 | [lang-13](lang-13-typescript-writes-after-responding.md) | What a TypeScript handler wrote after it responded was not part of the transaction | fixed |
@@ -453,7 +453,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [time-61](time-61-a-restarted-service-was-pressed-in-vain.md) | A service that had restarted was pressed for its direct vote in vain | fixed |
 | [time-200](time-200-one-slow-answer-prolonged-a-wait.md) | One slow answer made locks wait for seconds on a frozen disk | fixed |
 | [time-201](time-201-a-forgotten-part-barred-force.md) | A part that another service had forgotten could be neither decided nor forced | fixed |
-| [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | the price of an odd group |
+| [check-40](check-40-slow-stores-stand-in-too-late.md) | While an acceptor is away, a late vote and a slow store together miss the five seconds | open, in odd groups |
 | [check-41](check-41-a-refusal-blames-a-majority-that-is-up.md) | A refusal blames a majority that is up, if none of it knows the id's epoch | fixed |
 | [grow-1](grow-1-await-gave-up-at-a-stalled-shard.md) | `Await` gave up early if a service's first shard stalled | fixed |
 | [check-46](check-46-await-waits-like-a-lookup.md) | `Await` waits for a missing acceptor, though its client was told *committed* | fixed |
@@ -467,7 +467,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [record-5](record-5-disks-fill-while-one-is-away.md) | While one acceptor was away, the others' disks filled | fixed |
 | [record-6](record-6-beside-a-long-snapshot.md) | The reservation store was late beside a very long snapshot | open |
 | [record-7](record-7-a-sleeping-handler.md) | A handler in MariaDB's `SLEEP()` kept its lock for 5.1 s | open |
-| [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | the price of an odd group |
+| [record-8](record-8-lookups-wait-with-a-majority-up.md) | Lookups by id waited although a majority was up | open, in odd groups |
 | [record-9](record-9-restarted-agents-were-slow-to-connect.md) | Restarted agents took 13 s to connect | fixed |
 | [record-25](record-25-a-hung-disk-beside-a-low-one.md) | While one acceptor's disk hung, another's that was nearly full went on filling | fixed |
 | [record-20](record-20-a-stall-beside-a-low-disk.md) | While one disk was nearly full, a moment's stall of another acceptor had transactions refused | fixed |
@@ -482,7 +482,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-120](core-120-an-early-lookup-ended-the-doubt.md) | A lookup that had no answer let a replaced machine split a transaction | fixed |
 | [core-121](core-121-one-replica-held-up-a-presumed-abort.md) | One replica that could not answer kept other services' locks | fixed |
 | [core-122](core-122-a-presumed-abort-had-one-witness.md) | Only the first service could be the witness of a presumed abort | fixed |
-| [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit holds up a majority that has none | the price of an odd group |
+| [core-123](core-123-one-members-commit-held-up-a-majority.md) | One member's commit holds up a majority that has none | open, in odd groups |
 | [core-124](core-124-a-stolen-name-stops-its-neighbours.md) | A stolen name stops the other services of its store | fixed |
 | [core-140](core-140-a-resumed-opener-ignored-a-refusal.md) | An acceptor that was resumed from a snapshot ignored a refusal, and locks stayed | fixed |
 | [core-150](core-150-a-stranger-ended-the-doubt.md) | A service with no part in a transaction let a replaced machine split it | fixed |
@@ -698,7 +698,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-2103](lang-2103-a-pools-subclass-was-passed-over.md) | A handle went round a pool's subclass that chose the tenant | fixed |
 | [lang-2104](lang-2104-a-large-argument-hid-a-handle.md) | A thread's large argument hid its handle | fixed |
 | [lang-2105](lang-2105-a-refused-request-lost-its-ticket.md) | A WSGI request that was repeated after a refusal ran as an ordinary one | fixed |
-| [lang-2107](lang-2107-a-reused-key-looked-worth-retrying.md) | A library could not tell a reused key from a lost answer | fixed |
+| [lang-2107](lang-2107-a-reused-key-looked-worth-retrying.md) | A library could not tell a reused key from a lost answer | partly open |
 | [lang-2108](lang-2108-a-unary-method-as-a-stream.md) | A unary gRPC method that was called as a stream always aborted | fixed |
 | [limit-6](limit-6-a-replica-without-keelwright.md) | A joined call to a replica without Keelwright was told that nothing was applied | fixed, but for a limit |
 | [limit-7](limit-7-a-task-was-not-waited-for.md) | Python committed half a handler that did not wait for its task | a limit |
@@ -725,7 +725,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-2103](sql-2103-a-guard-stopped-the-earlier-release.md) | A new guard made replicas of `9d016a19` refuse a table with a deferrable key | fixed |
 | [sql-2104](sql-2104-a-batch-erased-a-poolers-setting.md) | A batch erased a pooled session's own custom settings | fixed |
 | [sql-2105](sql-2105-an-outcome-starved-behind-claims.md) | An outcome starved behind ever newer claims | fixed |
-| [stress-1001](stress-1001-an-overload-of-keyed-calls.md) | With many clients, an overload of keyed calls stops nearly all commits | fixed |
+| [stress-1001](stress-1001-an-overload-of-keyed-calls.md) | With many clients, an overload of keyed calls stops nearly all commits | partly open |
 | [user-1005](user-1005-a-path-was-escaped-afresh.md) | A Go service refused a joined path with a bar or a caret | fixed |
 | [user-1008](user-1008-close-discarded-a-handlers-work.md) | TypeScript's `close` discarded a handler's work before its vote | fixed |
 | [case-1003](case-1003-the-guides-backup-cannot-be-restored.md) | The guide's backup of MariaDB and MySQL could not be restored | fixed |

@@ -1,5 +1,7 @@
 # lang-10. A request ignored its timeout while the agent was paused
 
+**Partly open:** a request can still overrun its limit, which a marked TypeScript test shows.
+
 **How it showed.** With a limit of 0.2 s, a request waited for the whole pause. In Python, a full socket also stopped the event loop.
 
 **Cause.** Only the agent kept the time, and Python's writes blocked their caller.

@@ -1,6 +1,6 @@
 # lang-2107. A library could not tell a reused key from a lost answer
 
-**Fixed.** The check of the libraries' fixes found it. The guide's loop tried such a request for ever.
+**Partly open:** a loop that does not look at the new error still never ends. The check of the libraries' fixes found it. The guide's loop tried such a request for ever.
 
 **Cause.** Both are `unknown`, since any other kind says that the key is free.
 

@@ -1,6 +1,6 @@
 # stress-1001. With many clients, an overload of keyed calls stops nearly all commits
 
-**Fixed.** Found by the outside search under stress.
+**Partly open:** a keyed call can still take over 2 s to fail. Found by the outside search under stress.
 
 **How it showed.** Two hundred clients offered 10,000 keyed calls a second to a cluster on two cores. Commits fell to almost none, refusals took up to 30 s, and calls still failed 20 s after the burst. Without keys, about 4,000 a second committed. No answer was wrong.
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -18,16 +19,74 @@ func readPage(t *testing.T, path string) string {
 	return string(text)
 }
 
-func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
-	known := readPage(t, "docs/known-issues.md")
-	row := regexp.MustCompile(`(?m)^\| (\[[\w-]+\])\(.*\| (?:partly )?open \|$`)
-	open := row.FindAllStringSubmatch(readPage(t, "journal/bugs/README.md"), -1)
-	if len(open) == 0 {
-		t.Fatal("the index of bugs has no open one, so this test no longer reads it")
+// section returns the text under a page's second-level heading.
+func section(t *testing.T, path, heading string) string {
+	_, text, found := strings.Cut(readPage(t, path), "\n## "+heading+"\n")
+	if !found {
+		t.Fatalf("%s has no heading %q", path, heading)
 	}
-	for _, bug := range open {
-		if !strings.Contains(known, bug[1]) {
-			t.Errorf("%s is open in journal/bugs/README.md, and is not in docs/known-issues.md", bug[1])
+	text, _, _ = strings.Cut(text, "\n## ")
+	return text
+}
+
+// bugsInState returns the ids of the ledger's bugs whose state has the given word.
+func bugsInState(t *testing.T, word string) (ids []string) {
+	row := regexp.MustCompile(`(?m)^\| \[([\w-]+)\]\(.*\|[^|\n]*\b` + word + `\b[^|\n]*\|$`)
+	for _, bug := range row.FindAllStringSubmatch(readPage(t, "journal/bugs/README.md"), -1) {
+		ids = append(ids, bug[1])
+	}
+	if len(ids) == 0 {
+		t.Fatalf("no state in the index of bugs says %q, so this test no longer reads it", word)
+	}
+	return ids
+}
+
+// linkedBugs returns the ids of the bugs that a text links to.
+func linkedBugs(text string) (ids []string) {
+	for _, link := range regexp.MustCompile(`\[([a-z]+-\d+)\]\(`).FindAllStringSubmatch(text, -1) {
+		ids = append(ids, link[1])
+	}
+	return ids
+}
+
+func TestTheKnownIssuesAreExactlyTheOpenBugs(t *testing.T) {
+	const page = "docs/known-issues.md"
+	others := section(t, page, "Other shortcomings")
+	listed := linkedBugs(strings.Replace(readPage(t, page), others, "", 1))
+	open := bugsInState(t, "open")
+	for _, id := range open {
+		if !slices.Contains(listed, id) {
+			t.Errorf("%s is open in journal/bugs/README.md, and is not in the tables of %s", id, page)
+		}
+	}
+	for _, id := range listed {
+		if !slices.Contains(open, id) {
+			t.Errorf("%s is not open in journal/bugs/README.md, so take it out of the tables of %s", id, page)
+		}
+	}
+	limits := bugsInState(t, "limit")
+	for _, id := range linkedBugs(others) {
+		if !slices.Contains(limits, id) {
+			t.Errorf("%s is not a limit in journal/bugs/README.md, so take it out of the other shortcomings", id)
+		}
+	}
+}
+
+func TestTheREADMECountsTheOpenBugsAndTheLimits(t *testing.T) {
+	const headerRows = 2
+	counts := map[string]int{
+		"open bugs": len(bugsInState(t, "open")),
+		"limits":    strings.Count(section(t, "docs/concepts/guarantees.md", "The limits"), "\n|") - headerRows,
+	}
+	for what, want := range counts {
+		claims := regexp.MustCompile(`(\d+) `+what).FindAllStringSubmatch(readPage(t, "README.md"), -1)
+		if len(claims) == 0 {
+			t.Errorf("README.md does not say that there are %d %s", want, what)
+		}
+		for _, claim := range claims {
+			if claim[1] != strconv.Itoa(want) {
+				t.Errorf("README.md says %q, and there are %d", claim[0], want)
+			}
 		}
 	}
 }
