@@ -26,7 +26,12 @@ idempotency keys and results. A store of 28b0bb78 or later needs nothing, and is
 
 First stop the clients, let the old cluster finish every part, and stop all of the service's
 replicas. A store that holds a part is refused, and is not changed. If this is interrupted,
-run it again. There is no way back but a backup. See docs/guides/upgrading.md.`,
+run it again. There is no way back but a backup. See docs/guides/upgrading.md.
+
+Keys and results last for the rest of the retention, in which the downtime does not count. An old
+id gains the prefix ffffffffffffffff, and ParseID takes either form. Await still returns its results
+if one is not empty. A service that keeps its own records needs no command, only today's endpoints
+and room for ids of 74 characters, where it had 58.`,
 		Example: `  keelwright upgrade-store --embedded /var/lib/vessel
   keelwright upgrade-store --postgres postgres://owner@db/yard
   keelwright upgrade-store --mariadb 'owner@tcp(db)/billing'`,

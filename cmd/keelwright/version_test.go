@@ -50,7 +50,7 @@ func TestWindowsIsToldWhatCannotWorkThere(t *testing.T) {
 	}
 }
 
-// releasing.md: an archive in an unknown format "stops the server, and nothing is changed or set aside".
+// docs/guides/upgrading.md: "A build refuses an unknown version, and changes nothing."
 func TestAnArchiveInALaterPebbleFormatIsLeftAlone(t *testing.T) {
 	c := newFleet(t, 3)
 	stop := c.participate("yard.toml", nil)
