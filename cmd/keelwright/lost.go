@@ -31,6 +31,12 @@ func lostCommand() *cobra.Command {
 keep. Run it as soon as the service is up again, since they keep each only for the retention.
 The list is then saved in the store, and stays until each part has been repaired by the
 application, or settled here. If the list may be incomplete, it says for which time and why.
+That is so if the copy is older than the retention, for commits that acceptors of 0.1.0 saved or
+whose group has retired, and for the last seconds while an acceptor of three or five is away.
+
+The first run takes at least 20 seconds. Each entry has the transaction's id, its time to within
+seconds, and its other services. It also has its client and key, unless its coordinator is away or
+restarted within 20 seconds of it. In JSON, a key that is not UTF-8 is in key_base64.
 
 The exit status is 0 only if no such part or time is left to repair or settle.`,
 		Example: `  keelwright lost vessel --profile prod/admin.toml

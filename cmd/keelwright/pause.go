@@ -27,7 +27,13 @@ command, and let go. Copies or snapshots that the command takes have all of each
 none of it, and a migration meets no held part. Callers wait for as long as their contexts allow.
 
 If this process dies, the pause ends by itself within about five seconds. If the command
-outlasts --limit, it is killed and the pause ends.
+outlasts --limit, it is killed and the pause ends, though its children may still be running.
+
+The pause holds while clients and services restart, if each service and shard has a replica running
+before and after the command. It holds while a minority of four or six acceptors is down, which can
+delay its start by three seconds. It fails if an acceptor of three or five is down or restarts, if
+a majority restarts, if a group is added or retired, or if a transaction gets through an acceptor
+that has not heard of it.
 
 The exit status is 0 only if the pause held throughout and the command succeeded. With --json,
 the command's output goes to standard error.`,

@@ -30,7 +30,11 @@ among its services, and the reason if it failed. A try that failed before it was
 no id, so find it by its key or its service.
 
 It changes nothing. A client reports a try within a second, and the acceptors keep the latest in
-memory. So a transaction that is not listed may still have committed: "keelwright tx" can tell.`,
+memory. So a transaction that is not listed may still have committed: "keelwright tx" can tell.
+
+Until it restarts, an acceptor keeps about 130,000 commits, 30,000 failures, and 30,000 more commits
+that took 100 ms. A client under overload may leave tries out, and if one is killed before it
+reports, the time is shown only from the submission. A reason is the first 256 bytes of a Decline.`,
 		Example: `  keelwright why --key order-41007
   keelwright why --service billing --outcome aborted
   keelwright why --slower-than 500ms --json | jq '.newest[].calls'`,
