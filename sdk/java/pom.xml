@@ -5,7 +5,7 @@
 
   <groupId>io.github.keelwright</groupId>
   <artifactId>keelwright</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
 
   <name>Keelwright</name>
   <description>Commits a change across independent services all-or-nothing, through the Keelwright agent.</description>

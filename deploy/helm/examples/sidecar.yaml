@@ -28,7 +28,7 @@ spec:
       initContainers:
         # With restartPolicy, this is a sidecar: it starts before the application and stops after it.
         - name: agent
-          image: registry.example.com/keelwright:0.1.0
+          image: registry.example.com/keelwright:0.2.0
           restartPolicy: Always
           args:
             - agent
