@@ -173,6 +173,19 @@ A store that sheds its own hot keys with `ErrContended`, as the embedded one doe
 
 A try waits for its turn for up to two seconds. Once 64 are waiting, and the first has waited 100 ms, newcomers are refused at once as *busy*. Each client sees only its own conflicts, so use one for a process.
 
+### Restarts, stores and slow services
+
+- A transaction that its coordinator has no room for goes to another member that has not refused of late.
+- An acceptor that restarts among 48 service processes or more takes no new transactions until they have reconnected and the earlier ones are settled, for at most 8 s. After a blackout, new work is refused as *no quorum* until then.
+- Each replica of a service also limits the work that it has open for steps, joined calls and keys, for all its clients together. It allows 1,024 tries, and as many more as it finishes in about a second. It allows far fewer once many keep running out of time.
+- Each process also gives its store no more parts than it can finish in about two seconds. The rest wait in the process, with no lock there, and are aborted as *busy* after 750 ms, or after 3 s if the store has stalled.
+- A client has at most 8 MiB of payloads in flight to a group. `Begin` refuses as *busy* once a saved transaction has waited a second, and just after an overload a full window is enough for that.
+- The service that has reserved a key waits for a slow one too, for at most 2.2 s.
+- While four or more of a client's functions have run for over 250 ms, its work that meets a conflict spreads its tries over as much as ten seconds, and ends them a second before its context does. Such conflicts make nobody take turns.
+- A service whose store has just failed is asked first. Work is let in again about 100 ms after the database answers.
+- A database that hangs is taken for slow, until it has missed a vote deadline. Steps and joined calls stop waiting for it after about 1.5 s. While an odd group's acceptor is away, the few transactions that were under way as the database failed [keep their locks](../docs/concepts/guarantees.md#when-it-waits). They do not count against the limits of other work.
+- Work that keeps failing while most commits wants a row whose holder is stuck, so it makes nobody take turns.
+
 ### Pacing
 
 - **Recoveries are paced** while the acceptors answer each other slowly, and new transactions then give way to them.

@@ -93,6 +93,8 @@ The others are meant to be far above what honest use needs. None of them is a se
 | recoveries | 16,384 at once, and 1,024 a second of those that need a ballot; a ballot from before a blackout counts as a third, in a group of three | ignored; the sender asks the next acceptor |
 | recoveries that may leave a veto in a store, unless it may submit, which leaves vetoes too | 16,384, and then 128 a second | ignored; the sender asks the next acceptor |
 | recoveries that began with an id alone | 4,096 at once, or 2,048 if they must wait for a machine or an operator; a client's leave half of each allowance free | ignored; the sender asks the next acceptor |
+| lookups of transactions that nobody has decided or holds | all that there is room for, and 100 a second at an acceptor that is short of CPU and has other work | they wait, mostly in the client |
+| a service's questions about parts that nobody else asks about | the same, and after a fault 2,048 at full speed | they wait, and the service's own new transactions give way to them |
 | epochs in which it has recoveries, since each stays in memory | 256 | ignored; the sender asks the next acceptor |
 | epochs opened on a roster's word, which the acceptor has not heard of | 64; none while all members can talk and at most F have had a new disk | ignored; the sender asks the next acceptor |
 | reads from the archive | about 1,300 full lists a second, or 800 spilled epochs, or 80 of those if they lack the outcome; fewer if they have many aborts | lookups wait, and share reads; past 16,384 they are ignored |

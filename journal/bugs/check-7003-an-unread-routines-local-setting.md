@@ -4,3 +4,5 @@
 Its test is `TestALocalSettingThatOnlyItsReaderNamesDoesNotReachIt` (`store/postgres`). It shows what is detected, and none shows the wrong answer.
 
 [The design](../real-session.md#what-is-left-and-why) has the argument.
+
+**Exactly what remains.** A local setting that no text shows lasts until the vote if no text shows what reads it either, and a setting for the session can be taken for a local one of the same name that the transaction also makes. That needs a routine which the store cannot read: one in another language than SQL or PL/pgSQL that is declared not to be volatile, or one that is made, run and dropped again within a few seconds.
