@@ -1,8 +1,8 @@
 // Package keelwrighttest gives a test a cluster of its own:
 //
 //	cluster := keelwrighttest.New(t)
-//	config.Serve(store, "yard")
-//	_, err := config.Client().Commit(ctx, keelwright.Op{Service: "yard", Payload: order})
+//	cluster.Serve(store, "yard")
+//	_, err := cluster.Client().Commit(ctx, keelwright.Op{Service: "yard", Payload: order})
 //
 // The cluster is the real thing: three acceptors, with their logs on disk, that talk over encrypted
 // loopback sockets. They run inside the test's process, so nothing has to be installed. Whatever a
