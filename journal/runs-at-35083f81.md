@@ -1,6 +1,6 @@
 # Every run of `35083f81` and two commits near it, against `28b0bb78`
 
-These are the runs behind [the results](../docs/results.md) and [the stores' table](../docs/guides/stores.md#how-fast-each-is), with the warm-ups. None is left out.
+These are the runs behind [the results](../docs/results.md) and [the SQL interfaces' rates](#sql-interfaces), with the warm-ups. None is left out.
 They ran on three 32-core AMD EPYC virtual machines that did nothing else, with Go 1.26.8 and each scenario's own seed.
 *Old* is `28b0bb78`. *New* is `8e394f71` on machine 1, `35083f81` on machine 2, and `30d64152` on machine 3, since fixes were still being made. Where both builds ran, they took turns, old first. A turn ran several scenarios.
 

@@ -78,8 +78,25 @@ its last one queues. The list grew to 2,800, which halved the rate again, so the
 That is no collapse: in the last run every second committed at least 1,834, and the rest were refused. But 2,000 is all that this server can do, and
 the median wait was 257 ms.
 
-A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/guides/postgresql.md#what-a-part-costs) says how to
+A store cannot see the others on its server, and 16 connections suit a store that has one to itself. So the default stays, [the guide](../docs/guides/postgresql.md#setting-up) says how to
 share them out, and the lab follows it. A limit that adapts to the time of an outcome might do without that advice. But a slow disk looks the same, and needs
 more sessions, not fewer.
 
 **Commits.** PostgreSQL's shorter path is in `1693266`, and MariaDB's in `5cb66d9`. `multiStatements` and a limit that adapts were only argued.
+
+## The counts at `a8d63392`
+
+These are for a part of two plain statements in PostgreSQL, from its opening until it is applied. Each takes two flushes, which concurrent parts share. `go test ./store/postgres -run CostsNoMore -v` counts them.
+
+| interface | round trips | statements |
+| --- | --: | --: |
+| a handler, or steps | 4 | 9 |
+| a handler that queues | 3 | 9 |
+| joined, in one database transaction | 5 | 12 |
+| a handler, through PgBouncer | 5 | 16 |
+| joined, through PgBouncer | 5 | 21 |
+
+A part that is not plain takes three more statements, and an isolation level above READ COMMITTED three more round trips. A joined call adds two statements and a flush for its ticket. That takes a round trip of its own, on up to eight further connections, only if the call is not the try's first at its service, has a body of over 4 kB, or goes to a shard or through the agent.
+
+In MySQL and MariaDB, a handler's part takes four round trips beside its own statements, and two flushes. Steps take five and three. A joined call takes one more of each, though in MySQL a first call's ticket needs no round trip.
+A semi-synchronous standby adds several round trips. `go test ./store/mysql -run TwoStatementsCosts -v` counts them. Reading the catalog after a migration took 0.2 s for 5,000 tables.

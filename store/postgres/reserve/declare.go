@@ -7,6 +7,11 @@ package reserve
 // So a trigger refuses any other change to the column or to the row's key, unless its transaction has run
 // SET LOCAL keelwright.adjusting = on. While a part has taken from the row, the writer must also state what
 // it adds, as with SET LOCAL keelwright.difference = 20, and the trigger refuses any other change.
+//
+// The difference applies to every counter of each row that is updated, and is 0 for a change to other columns. If
+// counters change by different amounts, name them all, as in 'free=-1, plugs=0'. A write that makes another difference
+// fails with serialization_failure. With no difference stated, any value may be set, but a row that a held part has
+// taken from gives lock_not_available.
 type Counter struct {
 	Table  string   // as it would be written in SQL, with or without a schema
 	Column string   // of an integer or numeric type
