@@ -59,6 +59,7 @@ All are from three crowded cores, so the times are noisy.
 | the whole test, s | 63 | 47 |
 
 `go test ./verify/e2e/shards -run ManyRows -rows 1000000 -v` repeats that. The embedded store's rows are not ordered by slot, so each move scans them all, which was most of its time.
+In PostgreSQL, 20 MB of wide rows took 8 s. A SQL service's first move holds up other work for at most six seconds a try, and about three in MySQL with a standby.
 
 `scenarios/reshard.toml` has 75 processes, which fill three cores at 1,000 bookings a second, so it was not run at its own 15,000. No run had a violation.
 Seconds 25 to 30 are counted as the power loss's, since a booking belongs to the second in which it arrived.

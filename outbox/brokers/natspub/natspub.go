@@ -34,6 +34,11 @@ const (
 // duplicates, two minutes by default. The key orders the events, and is not sent.
 //
 // The publisher sends nothing to a stream whose configuration falls short of the given durability.
+//
+// A stream needs file storage, the default persist mode and acknowledgements. One with interest retention gets only the
+// subjects that a consumer wants, which takes the right to $JS.API.CONSUMER.LIST.*. In nats-server 2.10 and 2.11, a
+// replicated stream that has refused an event goes on refusing it until its window for duplicates has passed. The
+// publisher is tested against 2.10 and 2.14.
 func New(js jetstream.JetStream, durability Durability) outbox.Publisher {
 	durable := approval.Cache{Check: func(ctx context.Context, subject string) error {
 		name, err := js.StreamNameBySubject(ctx, subject)
