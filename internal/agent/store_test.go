@@ -227,7 +227,7 @@ func agreeable(t *testing.T) *embedded.DB {
 	return db
 }
 
-// A hangingService keeps the contract of docs/guides/agent-http.md with a lock for each part. Its handler hangs, so it never holds one.
+// A hangingService keeps the contract of sdk/participant-http.md with a lock for each part. Its handler hangs, so it never holds one.
 type hangingService struct {
 	entered *atomic.Bool
 	hangs   <-chan struct{}

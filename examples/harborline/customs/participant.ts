@@ -1,4 +1,4 @@
-// The participant's side of docs/guides/agent-http.md, with only Node's standard library.
+// The participant's side of sdk/participant-http.md, with only Node's standard library.
 //
 // All state but the receipts is one JSON file, replaced whole by each call that changes it. That suits an example,
 // where a real service would use a transaction of its database. A transaction runs to its end without

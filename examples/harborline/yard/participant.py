@@ -1,4 +1,4 @@
-"""The participant's side of docs/guides/agent-http.md, on SQLite, with only the standard library.
+"""The participant's side of sdk/participant-http.md, on SQLite, with only the standard library.
 
 A service supplies a handler with three methods. Each is given the payload, parsed as JSON:
 

@@ -71,7 +71,7 @@ func wantAppliedOnce(t storetest.T, s *subject, req keelwright.Request, want int
 	if count, err := s.Count("yard", "k"); err != nil {
 		t.Fatal(err)
 	} else if count != want {
-		t.Fatalf("the count is %d, want %d: each part must be applied once, however its calls overlap (see \"What each call does\" in docs/guides/agent-http.md)", count, want)
+		t.Fatalf("the count is %d, want %d: each part must be applied once, however its calls overlap (see \"What each call does\" in sdk/participant-http.md)", count, want)
 	}
 }
 
@@ -121,7 +121,7 @@ func stalledFloor(t storetest.T, s *subject) {
 	}
 	if len(after) > len(before) {
 		t.Fatalf("Prepare = %v, and then Held = %v: /prepare must read the floor again after the handler "+
-			"(see \"What each call does\" in docs/guides/agent-http.md)", vote, after)
+			"(see \"What each call does\" in sdk/participant-http.md)", vote, after)
 	}
 }
 
@@ -158,6 +158,6 @@ func hungVeto(t storetest.T, s *subject) {
 	record, err := s.Recover(t.Context(), req.Part, keelwright.Register{})
 	if voted := <-vote; err != nil || record.State != keelwright.PartVetoed || voted == nil {
 		t.Fatalf("Recover during a slow handler = %+v, %v, and then Prepare = %v: /recover must veto the part at once, "+
-			"so run the handler before locking the record (see \"What each call does\" in docs/guides/agent-http.md)", record, err, voted)
+			"so run the handler before locking the record (see \"What each call does\" in sdk/participant-http.md)", record, err, voted)
 	}
 }
