@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug found since `df0bf7a`: how it showed, its cause, the fix, its test and what the fix cost.
-The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bugs](../earlier-bugs.md) are in one table.
+The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bugs](../earlier-bugs.md) are in one table. [One page](finds-by-class.md) counts the finds by class.
 
 | id | what went wrong | state |
 | --- | --- | --- |

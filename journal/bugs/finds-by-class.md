@@ -1,0 +1,56 @@
+# The finds, by class
+
+This counts the rows of [the ledger](README.md). [The earlier bugs](../earlier-bugs.md) are not in it.
+
+| class | what it means |
+| --- | --- |
+| wrong | A wrong answer or lost data, also in an example or a guide. |
+| security | It takes a hostile party, or it exposes a secret or keeps a revoked key alive. |
+| stop | A process, a command or a lock stops until something else is mended. |
+| late | A lock or an answer comes later than was promised. |
+| failure | Correct work is refused or aborted needlessly. |
+| report | A status, a log or an error misleads an operator. |
+| cost | It wastes time, memory or disk. |
+| test | The fault was in a test or a checker. |
+
+## How we counted
+
+**The classes are model-labelled,** in one pass that nobody has checked. Finds from before `3970b333` were labelled from their titles alone, and later ones from the beginning of their files.
+Each has one class. *Security* goes before the others, so some of those are wrong answers too. Where a title left it in doubt, the class is *wrong*.
+
+A row is a find, so a bug that was found twice counts twice, and a file with several faults counts once. The state is the ledger's: *open* includes partly open, and *limit* includes those that are fixed but for a limit.
+Some limits only cost time, and several can share a row of [the guarantees' table](../../docs/concepts/guarantees.md#the-limits), so this count is higher than that one.
+
+A find is *filed since* `3970b333` if that commit's ledger lacks it. It is *from changes since* if its file names such a change as the cause, or if it lies in something that `3970b333` did not have:
+spares, `keelwright lost` and its repairs, `OnPrepare`, `database check`, TypeORM, the PostgreSQL store or the relay behind a pooler, or the pacing of lookups.
+We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes that were mended without a file are not counted at all.
+
+**To add a find,** give it a line in [`classes.tsv`](classes.tsv), with its id, its class, and `new` if it came from a change since `3970b333` or else `old`. Then run `scripts/count-finds`, which names any row that has no line, and rewrites the tables below.
+
+## The whole ledger
+
+| class | fixed | open | limit | no bug | all |
+| --- | --: | --: | --: | --: | --: |
+| wrong | 457 | 2 | 17 | 1 | 477 |
+| security | 56 | 3 | 3 | 0 | 62 |
+| stop | 121 | 29 | 1 | 0 | 151 |
+| late | 43 | 24 | 3 | 0 | 70 |
+| failure | 125 | 26 | 1 | 3 | 155 |
+| report | 29 | 1 | 0 | 0 | 30 |
+| cost | 10 | 2 | 0 | 0 | 12 |
+| test | 21 | 0 | 0 | 0 | 21 |
+| total | 862 | 87 | 25 | 4 | 978 |
+
+## Filed since `3970b333`
+
+| class | fixed | open | limit | no bug | all | from changes since |
+| --- | --: | --: | --: | --: | --: | --: |
+| wrong | 20 | 0 | 6 | 0 | 26 | 11 |
+| security | 7 | 0 | 1 | 0 | 8 | 3 |
+| stop | 11 | 5 | 0 | 0 | 16 | 8 |
+| late | 3 | 1 | 0 | 0 | 4 | 1 |
+| failure | 12 | 3 | 0 | 0 | 15 | 7 |
+| report | 6 | 0 | 0 | 0 | 6 | 3 |
+| cost | 3 | 1 | 0 | 0 | 4 | 0 |
+| test | 0 | 0 | 0 | 0 | 0 | 0 |
+| total | 62 | 10 | 7 | 0 | 79 | 33 |
