@@ -207,3 +207,8 @@ func TestCheckChangesNothingAndNamesTheGrantsOnTheTables(t *testing.T) {
 func TestTablesFromADumpOfTheSchemaOpen(t *testing.T) {
 	dialect.AsService().Apart(t).TablesFromADumpOfTheSchemaOpen(t)
 }
+
+func TestAStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T) {
+	dialect.AsService().AStoreIsRefusedIfADumpLeftOutATablesRows(t,
+		"keelwright_claim", "keelwright_fence", "keelwright_register")
+}

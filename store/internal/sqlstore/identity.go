@@ -81,17 +81,21 @@ func (a *Anchor) Reached() time.Time {
 
 // A ProbeSyntax is what a [Probe] needs of its database's SQL.
 type ProbeSyntax struct {
-	bytes string // given in hexadecimal
-	run   string // a query for something that differs between two servers, and between two runs of one
+	bytes  string // given in hexadecimal
+	insert string // of a row unless its key is there, given the rest of the statement
+	orSet  string // follows a floor's values in an INSERT, and comes before what to set if its series is there
+	run    string // a query for something that differs between two servers, and between two runs of one
 }
 
 // The syntaxes. The upper bits of UUID_SHORT are the second at which the server started.
 var (
-	PostgresProbe = ProbeSyntax{`pg_catalog.decode('%x', 'hex')`, `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::text`}
-	MariaDBProbe  = ProbeSyntax{`X'%x'`, `SELECT CONCAT_WS(' ', @@server_id, @@hostname, UUID_SHORT() >> 24) LIMIT 1`}
+	PostgresProbe = ProbeSyntax{`pg_catalog.decode('%x', 'hex')`, `INSERT INTO %s ON CONFLICT DO NOTHING`,
+		`ON CONFLICT (series) DO UPDATE SET`, `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::text`}
+	MariaDBProbe = ProbeSyntax{`X'%x'`, `INSERT IGNORE INTO %s`, `ON DUPLICATE KEY UPDATE`,
+		`SELECT CONCAT_WS(' ', @@server_id, @@hostname, UUID_SHORT() >> 24) LIMIT 1`}
 )
 
-// A Probe is a new connection.
+// A Probe is a connection on which the store's tables are checked.
 type Probe struct {
 	Floors string // the table's name
 	Syntax ProbeSyntax

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/keelwrighttest"
 )
 
 // TablesFromADumpOfTheSchemaOpen empties a used store's tables, which leaves what such a dump would. The control is a
@@ -40,4 +42,58 @@ func (d *Dialect) TablesFromADumpOfTheSchemaOpen(t *testing.T) {
 	Check(t, rows.Err())
 	db.Do(statements...)
 	use(8)
+}
+
+// AStoreIsRefusedIfADumpLeftOutATablesRows empties one table of a store that has taken a key, while no service runs. It
+// takes the tables whose rows matter. The control loses none.
+func (d *Dialect) AStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T, tables ...string) {
+	for _, table := range append(tables, "control") {
+		t.Run(table, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			cluster, db := keelwrighttest.New(t), d.Database(t)
+			profile := cluster.ServiceProfile("vessel")
+			book := func() error {
+				store, err := d.Open(ctx, db.DSN)
+				Check(t, err)
+				defer store.Close()
+				service, err := keelwright.Start(ctx, profile, store)
+				if err != nil {
+					return err
+				}
+				defer service.Close()
+				ctx, stop := context.WithCancelCause(ctx)
+				defer stop(nil)
+				go func() { stop(service.Wait()) }()
+				for ctx.Err() == nil {
+					ops := []keelwright.Op{{Service: "vessel"}}
+					if _, err := cluster.Client().Exec(ctx, ops, keelwright.Key("vessel", "order-1"), keelwright.ReadYourWrites()); err == nil {
+						return nil
+					}
+				}
+				return context.Cause(ctx)
+			}
+			Check(t, book())
+			if table == "control" {
+				Check(t, book())
+				db.WantTotal(1)
+				return
+			}
+			db.Do(`DELETE FROM ` + table)
+			err := book()
+			db.WantTotal(1)
+			_, acceptance, named := strings.Cut(fmt.Sprint(err), "you accept that, run ")
+			if !errors.Is(err, keelwright.ErrWrongStore) || !named || !strings.Contains(err.Error(), table) {
+				t.Fatalf("the service ended with %v, want a refusal that names the table", err)
+			}
+			db.Do(acceptance)
+			store, err := d.Open(ctx, db.DSN)
+			Check(t, err)
+			defer store.Close()
+			for range 2 { // the first gives the table its witness again
+				_, err = store.Identity(ctx, 1)
+				Check(t, err)
+			}
+		})
+	}
 }

@@ -3,3 +3,8 @@ package reserve_test
 import "testing"
 
 func TestTablesFromADumpOfTheSchemaOpen(t *testing.T) { dialect.TablesFromADumpOfTheSchemaOpen(t) }
+
+func TestAStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T) {
+	dialect.AStoreIsRefusedIfADumpLeftOutATablesRows(t,
+		"keelwright_claim", "keelwright_locks", "keelwright_reserved")
+}

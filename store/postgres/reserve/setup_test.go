@@ -257,7 +257,7 @@ func TestAKeyCommitsOnceAfterAChangeOfStores(t *testing.T) {
 			before.ok(old.Forget(ctx, sqltest.Above))
 			sqltest.Eventually(t, "the fence is empty", func() bool {
 				_, err := old.Held(ctx)
-				return err == nil && before.Number(`SELECT count(*) FROM keelwright_fence`) == 0
+				return err == nil && before.Number(`SELECT count(*) FROM keelwright_fence WHERE part < '\xffff'`) == 0
 			})
 			before.ok(old.Close(), open[1](after).Close())
 			var schema string
