@@ -17,6 +17,8 @@ type Epochs struct {
 	Joined    bool          `json:"joined"` // it has heard from enough peers to know of every series
 	Retention time.Duration `json:"retention_ns"`
 	Series    []Series      `json:"series"`
+	// BeganEmpty says that all of its group's disks were once empty, as they are after all have been lost.
+	BeganEmpty bool `json:"began_empty,omitempty"`
 }
 
 // A Series is a run of epochs.

@@ -63,7 +63,7 @@ func (s *storage) keepRosters(r acceptor.Remains, now time.Time) {
 func (s *server) Epochs(ctx context.Context, service string) (admin.Epochs, error) {
 	return inTurn(ctx, s.state.Load(), func(_ time.Duration, b *Incarnation) admin.Epochs {
 		all, joined := b.Acceptor.AllSeries()
-		out := admin.Epochs{Joined: joined, Retention: s.profile.Server.Retention}
+		out := admin.Epochs{Joined: joined, BeganEmpty: b.Acceptor.BeganEmpty(), Retention: s.profile.Server.Retention}
 		for _, x := range all {
 			out.Series = append(out.Series, admin.Series{
 				ID: x.ID, Used: min(x.Current+1, x.Reach), Expired: x.Expired, Lost: x.Unrecoverable,

@@ -21,9 +21,10 @@ import (
 
 // A catalog is the epochs that exist at one moment. A store that was admitted before then can lack a part only in those.
 type catalog struct {
-	sources   []admin.Answer[admin.Epochs]
-	series    []admin.Series
-	retention time.Duration
+	sources    []admin.Answer[admin.Epochs]
+	series     []admin.Series
+	retention  time.Duration
+	beganEmpty map[protocol.GroupID]bool
 }
 
 func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, err error) {
@@ -36,11 +37,15 @@ func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, er
 		}
 	}
 	all := map[protocol.SeriesID]admin.Series{}
+	c.beganEmpty = map[protocol.GroupID]bool{}
 	for _, a := range answers {
 		if a.View == nil {
 			continue
 		}
 		c.sources, c.retention = append(c.sources, a), min(cmp.Or(c.retention, a.View.Retention), a.View.Retention)
+		if a.View.BeganEmpty && a.View.Joined {
+			c.beganEmpty[a.Group()] = true
+		}
 		for _, s := range a.View.Series {
 			x := all[s.ID]
 			all[s.ID] = admin.Series{

@@ -36,6 +36,7 @@ const (
 	noTimes    = "no acceptor in reach knows the age of some commits, so the store may have lost them or only dropped their receipts"
 	notClosed  = "some epochs have not closed, or no acceptor in reach has their lists: start every acceptor"
 	neverClose = "some epochs were lost with a majority of the acceptors' disks"
+	noPast     = "a group's disks were all empty at about that time, so it knows of no earlier commit, and nothing shows that the copy is later"
 )
 
 // A search asks a store about every commit of its service that the acceptors keep.
@@ -48,14 +49,16 @@ type search struct {
 
 	lost      []loss.Part
 	gaps      []Gap
-	forgotten bool        // some of the service's commits are too old to ask about
-	had       []time.Time // when each epoch began in which the store has a commit
+	forgotten bool                           // some of the service's commits are too old to ask about
+	had       []time.Time                    // when each epoch began in which the store has a commit
+	oldest    map[protocol.GroupID]time.Time // a time by which each group had begun the oldest epoch that it keeps
 }
 
 func (s *search) run(ctx context.Context) (err error) {
 	if s.catalog, err = s.readCatalog(ctx, s.store); err != nil {
 		return err
 	}
+	s.oldest = map[protocol.GroupID]time.Time{}
 	open, before := map[protocol.SeriesID]protocol.Ranges{}, map[protocol.SeriesID]time.Time{}
 	for _, series := range s.catalog.series {
 		open[series.ID] = protocol.Ranges{{To: series.Used}}
@@ -111,6 +114,8 @@ func (s *search) searchSeries(ctx context.Context, series admin.Series, numbers 
 				if !e.begun.IsZero() {
 					latest = e.begun
 				}
+				group := series.ID.Group()
+				s.oldest[group] = earlier(s.oldest[group], earlier(e.begun, e.closed))
 				if len(left) == 0 {
 					before = latest
 				}
@@ -202,6 +207,10 @@ func (s *search) boundGaps(now time.Time) {
 	}
 	if horizon := now.Add(-s.catalog.retention); s.forgotten {
 		s.gaps = slices.Insert(s.gaps, 0, Gap{To: horizon, Reason: tooOld})
+	}
+	// A group that has lost all its disks looks like one that began on empty volumes. Only the copy's age tells that it does not matter.
+	for group := range s.catalog.beganEmpty {
+		s.addGap(Gap{To: s.oldest[group], Reason: noPast})
 	}
 	latest := time.Unix(int64(s.restore.At), 0).Add(clockMargin)
 	s.gaps = slices.DeleteFunc(s.gaps, func(g Gap) bool { return !g.To.IsZero() && g.To.Before(copied) || g.From.After(latest) })

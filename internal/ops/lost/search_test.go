@@ -7,6 +7,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 func TestAListIsCompleteOnlyIfTheCopyIsShownToBeLaterThanWhatIsForgotten(t *testing.T) {
@@ -43,6 +44,22 @@ func TestAListIsCompleteOnlyIfTheCopyIsShownToBeLaterThanWhatIsForgotten(t *test
 		}
 		if s.boundGaps(now); (len(s.gaps) == 0) != c.complete {
 			t.Errorf("if %s, the gaps are %v", name, s.gaps)
+		}
+	}
+}
+
+func TestAGroupThatBeganEmptyLeavesAGapUnlessTheCopyIsLater(t *testing.T) {
+	now := time.Unix(2e9, 0)
+	restored, founded := uint32(now.Unix()), now.Add(-30*time.Minute)
+	for had, gaps := range map[time.Duration]int{-10 * time.Minute: 1, 10 * time.Minute: 0, 31 * time.Minute: 1} {
+		s := search{
+			catalog: catalog{retention: time.Hour, beganEmpty: map[protocol.GroupID]bool{1: true}},
+			restore: loss.Restore{At: restored, Since: restored},
+			oldest:  map[protocol.GroupID]time.Time{1: founded},
+			had:     []time.Time{founded.Add(had)},
+		}
+		if s.boundGaps(now); len(s.gaps) != gaps {
+			t.Errorf("if the store has a commit from %v after the founding, the gaps are %v", had, s.gaps)
 		}
 	}
 }

@@ -41,6 +41,9 @@ func (lg *ledger) handOnRemains(closed protocol.Closed) {
 	}
 }
 
+// BeganEmpty reports whether our group was not formatted as one, and so may have had a life of which no disk knows.
+func (a *Acceptor) BeganEmpty() bool { return a.peers.own().Era.Founding != 0 }
+
 // AllSeries returns every series that we have heard of, and whether that is all of our group's.
 func (a *Acceptor) AllSeries() (all []protocol.Series, joined bool) {
 	for _, s := range a.ledger.history {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/config"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
 )
 
@@ -278,4 +280,46 @@ func TestKeySaysWhetherAKeyHasCommitted(t *testing.T) {
 	}
 	stop()
 	w.wantKey(1, "Outcome: unknown", "vessel is not connected")
+}
+
+// The control is TestAListIsCompleteThoughAcceptorsHaveCrashed.
+func TestAListIsNotCompleteIfItsGroupHasLostEveryDiskSinceTheCopy(t *testing.T) {
+	w := newWorld(t, 0)
+	vessel := newEmbedded(w)
+	stop, l := w.serve("vessel", vessel), w.beginLoad()
+	restore := vessel.backUp(l, func(copy func()) {
+		stop()
+		copy()
+		stop = w.serve("vessel", vessel)
+	})
+	w.awaitMore(l, 30)
+	l.stop()
+	stop()
+
+	for _, a := range w.cluster.Acceptors {
+		a.Kill()
+	}
+	lostAt := time.Now()
+	for _, a := range w.cluster.Issuer.Acceptors {
+		profile := w.cluster.Machine(a)
+		check(os.RemoveAll(must(config.Load(profile)).Server.Dir))
+		if out, ok := w.keelwright("rejoin", "--profile", profile, "--authority", w.cluster.Authority()); !ok {
+			w.Fatal(out)
+		}
+	}
+	for _, a := range w.cluster.Issuer.Acceptors {
+		check(w.cluster.StartAcceptor(a.ID))
+	}
+	stop = w.serve("vessel", vessel)
+	w.eventually("a booking commits", func() bool {
+		_, err := w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: []byte("order-9999")}}, keelwright.ReadYourWrites())
+		return err == nil
+	})
+	stop()
+	restore()
+	w.acceptLoss(vessel)
+
+	if r := w.lost(); r.Complete || len(r.Unknown) != 1 || !r.Unknown[0].From.IsZero() || r.Unknown[0].To.Before(lostAt) {
+		w.Fatalf("the disks were lost at %v, and the list is %+v", lostAt, r)
+	}
 }
