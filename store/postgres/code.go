@@ -41,6 +41,10 @@ type code struct {
 	// These report whether some SQL names code that leads to a local setting, to one whose name is built, to one for the session,
 	// and to code that cannot be read.
 	reachesSetter, reachesBuilder, reachesSession, reachesUnread func(sql string) bool
+	// reachesLasting is the same test for code that has another command for the session.
+	reachesLasting func(sql string) bool
+	// reachesLateRole is the same for a table with a trigger that may take a role after the vote has checked that.
+	reachesLateRole func(sql string) bool
 	// reachesAdvisory is the same test for code that names an advisory lock.
 	reachesAdvisory func(sql string) bool
 	// reachesBuiltReader is the same for code that reads a setting whose name it builds.
@@ -70,6 +74,10 @@ const (
 	// Only pg_depend has an index that finds the constraint triggers.
 	isDeferring = `EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 'pg_catalog.pg_trigger'::regclass AND classid = 'pg_catalog.pg_constraint'::regclass
 		AND (SELECT tgdeferrable AND tgname <> 'keelwright_guard' FROM pg_catalog.pg_trigger WHERE oid = refobjid))`
+
+	// readDeferred has each table with such a trigger, and that one's routine.
+	readDeferred = `SELECT lower(relname), lower(proname) FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_class c ON c.oid = tgrelid
+		JOIN pg_catalog.pg_proc p ON p.oid = tgfoid WHERE tgdeferrable AND NOT tgisinternal AND tgname <> 'keelwright_guard'`
 
 	// changesMeaning picks the rows of pg_settings that change what a statement does.
 	changesMeaning = `name !~ 'timeout$|^client_min_messages$|^transaction_|^plpgsql[.]'
@@ -220,7 +228,7 @@ func (s *Store) readCode() (*code, error) {
 	var b pgx.Batch
 	var name, text, tree, writer string
 	var isSettable, matters bool
-	var setters, builders, forSession, unread, advisory, builtReaders []string
+	var setters, builders, forSession, lasting, unread, advisory, builtReaders []string
 	texts, localSetters := map[string]string{}, map[string][]string{}
 	byEffect := map[effect][]string{}
 	c.watched = []string{"session_authorization", "role"} // in this order, since the first resets the second
@@ -240,6 +248,9 @@ func (s *Store) readCode() (*code, error) {
 		}
 		if sqlwork.Mentions(text, "advisory") {
 			advisory = append(advisory, name)
+		}
+		if s.pooler != nil && outlastsTransaction(sqlwork.Postgres.Scan(text)) {
+			lasting = append(lasting, name)
 		}
 		if buildsSQL(text) {
 			unread = append(unread, name)
@@ -274,6 +285,13 @@ func (s *Store) readCode() (*code, error) {
 		links[name] = append(links[name], text)
 		return nil
 	})
+	deferred := map[string]string{} // the routines, by table
+	if s.pooler != nil && !s.isSuperuser {
+		eachRow(b.Queue(readDeferred), []any{&name, &text}, func() error {
+			deferred[name] += " " + text
+			return nil
+		})
+	}
 	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
 		return nil, err
 	}
@@ -287,6 +305,10 @@ func (s *Store) readCode() (*code, error) {
 	}
 	c.reachesSetter, c.reachesSession, c.reachesUnread = reaches(setters, texts), reaches(forSession, texts), reaches(unread, texts)
 	c.reachesAdvisory, c.reachesBuiltReader = reaches(advisory, texts), reaches(builtReaders, texts)
+	c.reachesLasting = reaches(lasting, texts)
+	takesRole := reaches(localSetters["role"], texts)
+	maps.DeleteFunc(deferred, func(_, routines string) bool { return !takesRole(routines) })
+	c.reachesLateRole = reaches(slices.Collect(maps.Keys(deferred)), texts)
 	c.effects = newEffects(byEffect, texts)
 	c.reachesLocal = map[string]func(string) bool{}
 	for setting, names := range localSetters {

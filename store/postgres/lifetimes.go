@@ -135,23 +135,40 @@ func givesOnlyTrue(args []any) bool {
 
 // showsSession also takes the body of a routine. Strings that may be run could be prose, so there SET counts only before a setting's name.
 func (c *code) showsSession(t sqlwork.Tokens, givenTrue, inStrings bool) bool {
-	var strung []string
-	runsStrings := t.Has("execute")
 	for i, token := range t {
-		begins, next := slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1)), t.At(i+1)
+		next := t.At(i + 1)
 		isSetting := c.settable[next] || spellings[next] != "" || next == "all" || strings.Contains(next+t.At(i+2), ".")
+		isBrief := t.At(i+2) != "." && slices.Contains([]string{"local", "transaction", "constraints"}, next) // not local.x
 		switch {
-		case begins && (token == "set" || token == "reset") && !slices.Contains([]string{"local", "transaction", "constraints"}, next) && (isSetting || !inStrings),
+		case beginsCommand(t, i) && (token == "set" || token == "reset") && !isBrief && (isSetting || !inStrings),
 			token == "update" && (next == "pg_settings" || t.At(i+3) == "pg_settings"),
 			token == "set_config" && next == "(" && !endsWithTrue(t[i+2:], givenTrue):
 			return true
-		case begins && token == "do":
-			runsStrings = true
-		case strings.HasPrefix(token, "'"):
+		}
+	}
+	inner := stringsRunBy(t)
+	return inner != nil && c.showsSession(inner, false, true)
+}
+
+// beginsCommand reports whether a token may be the first of a command, in SQL or in PL/pgSQL.
+func beginsCommand(t sqlwork.Tokens, i int) bool {
+	return slices.Contains([]string{"", ";", "begin", "then", "else", "loop"}, t.At(i-1))
+}
+
+// stringsRunBy returns the tokens of some code's strings, if it has a DO or an EXECUTE that could run them.
+func stringsRunBy(t sqlwork.Tokens) sqlwork.Tokens {
+	var strung []string
+	runs := false
+	for i, token := range t {
+		runs = runs || token == "execute" || token == "do" && beginsCommand(t, i)
+		if strings.HasPrefix(token, "'") {
 			strung = append(strung, strings.ReplaceAll(token[1:], "''", "'"))
 		}
 	}
-	return runsStrings && strung != nil && c.showsSession(sqlwork.Postgres.Scan(strings.Join(strung, "\n;")), false, true)
+	if !runs {
+		return nil
+	}
+	return sqlwork.Postgres.Scan(strings.Join(strung, "\n;"))
 }
 
 // endsWithTrue takes what follows a call's opening bracket, and reports whether its last argument is true.

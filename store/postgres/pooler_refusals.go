@@ -26,6 +26,8 @@ func needsSession(what, instead string) error {
 var (
 	errPooledShard = needsSession("a shard, whose guards need one", "serve the whole service from this database")
 
+	errPooledCommand = needsSession("a cursor WITH HOLD, or code that has a command for the session, such as PREPARE or LISTEN", "do without it")
+
 	// COMMIT PREPARED allows no local setting before it, and if it fails the pooler passes on the session as it is.
 	errPooledRole = needsSession("a transaction that ends under another role than its own, which it could not commit",
 		"end with SET LOCAL ROLE to the store's role")
@@ -48,13 +50,18 @@ func (c *code) checkPooled(sql string, args []any) error {
 			return ErrEnded
 		case "prepare", "execute", "deallocate", "discard", "listen", "unlisten", "load":
 			return needsSession(strings.ToUpper(verb), "do without it")
-		case "declare":
-			if sqlwork.Postgres.Scan(sql).Has("with", "hold") {
-				return needsSession("a cursor WITH HOLD", "read it within its transaction")
+		case "declare", "do":
+			if outlastsTransaction(sqlwork.Postgres.Scan(sql)) {
+				return errPooledCommand
 			}
 		}
 	}
 	switch {
+	case c.reachesLateRole(sql):
+		return needsSession("a statement on a table whose deferred trigger takes a role, under which it could not finish the part",
+			"make the trigger's function SECURITY DEFINER instead")
+	case c.reachesLasting(sql):
+		return errPooledCommand
 	case slices.ContainsFunc(args, rewritesUnseen),
 		strings.Contains(sql, `\'`) && strings.Contains(strings.TrimRight(sql, "; \t\r\n"), ";"):
 		return needsSession("SQL whose commands it cannot tell apart", "pass values as arguments, and use no QueryRewriter")
@@ -67,6 +74,28 @@ func (c *code) checkPooled(sql string, args []any) error {
 		return needsSession("an advisory lock for the session", "use pg_advisory_xact_lock")
 	}
 	return nil
+}
+
+// outlastsTransaction reports whether some code, or a string that it may run, has a command that changes its session. It goes
+// by each command's shape, since a variable or a column may have such a name. Settings are left to [code.showsSession].
+func outlastsTransaction(t sqlwork.Tokens) bool {
+	for i, token := range t {
+		if !beginsCommand(t, i) || t.At(i+1) == "end" {
+			continue
+		}
+		switch third := t.At(i + 2); token {
+		case "prepare":
+			if third == "as" || third == "(" || third == ";" || t.At(i+1) == "%" { // in a string, the rest may be built
+				return true
+			}
+		case "deallocate", "discard", "listen", "unlisten", "load":
+			if third == ";" || third == "" || t.At(i+1) == "prepare" {
+				return true
+			}
+		}
+	}
+	inner := stringsRunBy(t)
+	return t.Has("with", "hold", "for") || inner != nil && outlastsTransaction(inner)
 }
 
 // A pooledSentry is a [sqlwork.Sentry] for a connection that leads through a pooler. That keeps a few settings for each

@@ -11,7 +11,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -70,7 +69,8 @@ const sessionState = `SELECT concat((SELECT string_agg(name || setting, ' ' ORDE
 
 func TestWhatNeedsASessionIsRefusedThroughAPoolerAndLeavesNothingThere(t *testing.T) {
 	db, ctx := dialect.Apart(t).Database(t), t.Context()
-	db.Do(`CREATE FUNCTION sign_in() RETURNS text LANGUAGE sql AS $$ SELECT set_config('work_mem', '1MB', false) $$`)
+	db.Do(`CREATE FUNCTION sign_in() RETURNS text LANGUAGE sql AS $$ SELECT set_config('work_mem', '1MB', false) $$`,
+		`CREATE FUNCTION plan_ahead() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PREPARE four AS SELECT 1; END $$`)
 	dsn, neighbour := poolerOfOne(t, db)
 	var before, after string
 	sqltest.Check(t, neighbour.QueryRow(ctx, sessionState).Scan(&before))
@@ -80,10 +80,14 @@ func TestWhatNeedsASessionIsRefusedThroughAPoolerAndLeavesNothingThere(t *testin
 		return err
 	})
 	controls := []string{`SET LOCAL work_mem = '1MB'`, `SELECT pg_advisory_xact_lock(1)`, `SELECT 'pg_advisory_lock; LISTEN'`,
-		`SELECT 'a' LIKE 'a' ESCAPE '\';`}
+		`SELECT 'a' LIKE 'a' ESCAPE '\';`, `SET LOCAL local.tenant = 'north'`,
+		`DO $$ DECLARE load int; BEGIN load := CASE WHEN true THEN load ELSE load END; RAISE DEBUG 'prepare one as'; END $$`}
 	for i, statement := range append(controls,
 		`SET work_mem = '1MB'`, `SELECT set_config('work_mem', '1MB', false)`, `SELECT sign_in()`, `RESET ALL`, `LISTEN sales`,
 		`SELECT pg_advisory_lock(1)`, `PREPARE one AS SELECT 1`, `DECLARE c CURSOR WITH HOLD FOR SELECT 1`,
+		`SET local.tenant = 'north'`, `SET transaction.tenant = 'north'`, `DO $$ BEGIN SET local.tenant = 'north'; END $$`,
+		`DO $$ BEGIN PREPARE two AS SELECT 1; END $$`, `DO $$ BEGIN EXECUTE 'PREPARE three (int) AS SELECT $1'; END $$`,
+		`DO $$ BEGIN EXECUTE format('PREPARE %I AS SELECT 1', 'five'); END $$`, `DO $$ BEGIN LISTEN sales; END $$`, `SELECT plan_ahead()`,
 		`SELECT 'a\'; ROLLBACK; --'`) {
 		req := sqltest.Request(uint32(i), statement)
 		err := store.Prepare(ctx, req)
@@ -153,7 +157,6 @@ func TestAPartThatEndsUnderAnotherRoleIsRefusedThroughAPooler(t *testing.T) {
 }
 
 func TestAPartWhoseDeferredTriggerTakesARoleCanBeAbortedThroughAPooler(t *testing.T) {
-	knownbug.Fails(t, "sql-9005")
 	db, ctx, req := bouncing(t).AsService().Database(t), t.Context(), sqltest.Request(1, "k")
 	db.Do(`CREATE ROLE clerk`, `GRANT clerk TO `+localdb.ServiceUser,
 		`CREATE FUNCTION as_clerk() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET LOCAL ROLE clerk; RETURN NULL; END $$`,
@@ -161,6 +164,10 @@ func TestAPartWhoseDeferredTriggerTakesARoleCanBeAbortedThroughAPooler(t *testin
 	store := open(t, db.DSN, count)
 	_ = store.Prepare(ctx, req) // either vote would do
 	sqltest.Check(t, store.Abort(ctx, req.Part))
+
+	db.Do(`CREATE OR REPLACE FUNCTION as_clerk() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN RETURN NULL; END $$`)
+	store, control := open(t, db.DSN, count), sqltest.Request(2, "k")
+	sqltest.Check(t, errors.Join(store.Prepare(ctx, control), store.Commit(ctx, control.Part)))
 }
 
 func TestJoinedCallsThroughAPoolerKeepTheirTenantsAndLoseNoSetting(t *testing.T) {
