@@ -1,10 +1,13 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/store/postgres/reserve"
 )
 
 func TestTheSchemaThatIsPrintedPassesTheCheck(t *testing.T) {
@@ -43,4 +46,32 @@ func TestTheDatabaseCommandsSayWhatTheyTake(t *testing.T) {
 	s.fails("database check harborline", "postgres://user@host/database")
 	s.fails("database schema oracle", "postgres or mysql")
 	s.fails("database chek", "chek")
+}
+
+func TestTheErrorForAMalformedConnectionStringHasNoneOfItsPassword(t *testing.T) {
+	s := newShell(t)
+	for source, reason := range map[string]string{
+		"host=/nowhere port=x password = sesame":                       "invalid port",
+		"host=/nowhere password=open sesame":                           "with quotes",
+		"postgres://yard:open@ses ame@/yard?host=/nowhere&port=x":      "malformed",
+		"postgres://yard:sesame/open@/yard?host=/nowhere":              "malformed",
+		"postgres://yard:sesame@/yard?host=/nowhere&connect_timeout=x": "invalid connect_timeout",
+		"yard:sesame/open@unix(nowhere)":                               "user:password@tcp(host)/database",
+		"yard:sesame/yard":                                             "user:password@tcp(host)/database",
+		"yard:sesame@unix(/nowhere)/yard?parseTime=perhaps":            "invalid bool value: perhaps",
+	} {
+		flag := "--mariadb"
+		var errs []error
+		if forPostgres.MatchString(source) {
+			flag, errs = "--postgres", append(errs, reserve.Migrate(t.Context(), source))
+		}
+		upgrade := s.command("upgrade-store " + flag)
+		upgrade.Args, upgrade.Stderr = append(upgrade.Args, source), nil
+		out, _ := upgrade.CombinedOutput()
+		for _, err := range append(errs, checkDatabase(t.Context(), source), errors.New(string(out))) {
+			if text := fmt.Sprint(err); strings.Contains(text, "ses") || !strings.Contains(text, reason) {
+				t.Errorf("for %s the error is: %s", source, text)
+			}
+		}
+	}
 }

@@ -5,10 +5,11 @@ import (
 	"database/sql"
 	"fmt"
 
-	_ "github.com/go-sql-driver/mysql"
+	"github.com/go-sql-driver/mysql"
 	_ "github.com/jackc/pgx/v5/stdlib"
 	"github.com/spf13/cobra"
 
+	"github.com/keelwright/keelwright/internal/connstring"
 	"github.com/keelwright/keelwright/internal/ops/upgrade"
 	"github.com/keelwright/keelwright/store/embedded"
 )
@@ -41,8 +42,11 @@ and room for ids of 74 characters, where it had 58.`,
 			switch flags := cmd.Flags(); {
 			case flags.Changed("postgres"):
 				upgraded, err = upgradeTables(cmd.Context(), "pgx", postgres, upgrade.Postgres)
+				err = connstring.PostgresError(err)
 			case flags.Changed("mariadb"):
-				upgraded, err = upgradeTables(cmd.Context(), "mysql", mariadb, upgrade.MariaDB)
+				if _, err = connstring.ParseMySQL(mariadb, mysql.ParseDSN); err == nil {
+					upgraded, err = upgradeTables(cmd.Context(), "mysql", mariadb, upgrade.MariaDB)
+				}
 			default:
 				upgraded, err = embedded.Upgrade(dir)
 			}
