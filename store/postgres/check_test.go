@@ -48,3 +48,18 @@ func TestCheckAndOpenNameAllThatIsMissingAtOnce(t *testing.T) {
 	sqltest.Check(t, postgres.Check(ctx, db.DSN))
 	db.Store()
 }
+
+func TestAStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T) {
+	dialect.AsService().AStoreIsRefusedIfADumpLeftOutATablesRows(t,
+		"keelwright_claim", "keelwright_fence", "keelwright_register")
+}
+
+func TestAReadOnlyRoleFailsTheCheck(t *testing.T) {
+	db := dialect.AsService().Apart(t).Database(t)
+	db.Store()
+	sqltest.Check(t, postgres.Check(t.Context(), db.DSN))
+	db.Do(`ALTER ROLE ` + localdb.ServiceUser + ` SET default_transaction_read_only = on`)
+	if err := postgres.Check(t.Context(), db.DSN); err == nil || !strings.Contains(err.Error(), "read-only") {
+		t.Errorf("Check = %v", err)
+	}
+}

@@ -96,7 +96,7 @@ func (c *connection) whyNotReady() error {
 	return c.tryPool()
 }
 
-// tryPool begins work on one of the application's connections, unless that has been done before. So a pool of the
+// tryPool begins work on one of the application's connections, unless the last attempt at that succeeded. So a pool of the
 // wrong database, or of a role without its grants, is found before a transaction needs it.
 func (c *connection) tryPool() error {
 	c.tryingPool.Lock()
@@ -122,6 +122,15 @@ func (c *connection) tryPool() error {
 func (c *connection) notePoolWorks() {
 	if !c.poolWorks.Swap(true) {
 		c.noteApplication(true)
+	}
+}
+
+// notePoolFailed has the next probe try the pool again, since that may have become read-only or lost its grants. Lack of room
+// and a lost race say nothing of it.
+func (c *connection) notePoolFailed(ctx context.Context, err error) {
+	isRoutine := errors.Is(err, keelwright.ErrNoRoom) || errors.Is(err, keelwright.ErrConflict) || errors.Is(err, keelwright.ErrElsewhere)
+	if !isRoutine && ctx.Err() == nil && c.poolWorks.Swap(false) {
+		c.poolError.Store(nil)
 	}
 }
 

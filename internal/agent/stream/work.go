@@ -61,7 +61,9 @@ func (s *store) begin(ctx context.Context, service string, info keelwright.WorkI
 		w.Work, err = s.WorkStore.Begin(ctx, service, info)
 	}
 	if err != nil {
-		w.ended()
+		if w.ended(); w.loan != nil {
+			w.holder.notePoolFailed(ctx, err)
+		}
 		return nil, err
 	}
 	if w.loan != nil {

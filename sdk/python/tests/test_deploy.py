@@ -19,6 +19,22 @@ class Deploying(unittest.TestCase):
         with self.assertRaisesRegex(keelwright.KeelwrightError, "the replica is draining"):
             kw.ready()
 
+    def test_a_replica_is_not_ready_once_its_pool_is_found_to_have_become_read_only(self) -> None:
+        app = Process(self, max_size=1)
+
+        def make_read_only(on: bool) -> None:
+            with app.pool.connection() as conn:
+                conn.execute("SELECT set_config('default_transaction_read_only', %s, false)", [str(on)])
+
+        app.kw.services()
+        app.kw.ready()
+        with keelwright.outside():
+            make_read_only(True)
+            self.assertRaisesRegex(keelwright.AbortedError, "read-only pool", app.kw.run, lambda tx: app.write(tx, "refused"))
+            self.assertRaisesRegex(keelwright.KeelwrightError, "read-only pool", app.kw.ready)
+            make_read_only(False)
+        app.kw.ready()
+
     def test_a_caller_may_try_again_for_want_of_an_agent_but_not_of_room(self) -> None:
         kw = self.enterContext(keelwright.Keelwright("/nonexistent/agent.sock"))
         with self.assertRaisesRegex(keelwright.KeelwrightError, "is not ready"):
