@@ -29,7 +29,7 @@ func ServeAPI(ctx context.Context, ln net.Listener, client *keelwright.Client, l
 	mux := http.NewServeMux()
 	mux.Handle(pb.NewTransactionServiceHandler(newTransactions(client), connect.WithReadMaxBytes(maxRequestBytes), withCodecs))
 	server := &http.Server{
-		Handler:           refuseBrowsers(limitCalls(mux)),
+		Handler:           refuseBrowsers(limitCalls(limitArrivals(mux))),
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: readTimeout,
 		IdleTimeout:       idleTimeout,

@@ -9,12 +9,10 @@ import (
 	"testing"
 
 	pb "github.com/keelwright/keelwright/api/keelwright/v1"
-	"github.com/keelwright/keelwright/internal/knownbug"
 )
 
 // Under the race detector this would take several gigabytes.
 func TestRequestsThatAreStillArrivingCountTowardsTheBoundOnMemory(t *testing.T) {
-	knownbug.Fails(t, "guard-1007")
 	url, most := newRig(t).agent(t)+pb.TransactionServiceBeginProcedure, make([]byte, maxRequestBytes-1)
 	for range 2 * maxBegunBytes / maxRequestBytes {
 		body, sender := io.Pipe()

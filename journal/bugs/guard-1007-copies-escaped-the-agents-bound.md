@@ -10,8 +10,10 @@
 
 The search also took an agent to 1,396 MiB with four invalid requests of two million ops each. The API now counts a request's ops before it decodes them.
 
-**What remains.** The bound is on transactions that wait. It does not cover requests that are still arriving, of up to 6 MiB each, or the decoding of a line on the libraries' socket. To charge those has not been tried.
+Bodies that are still arriving share another 128 MiB, and are charged as they are read. The first 4 KiB of each are free, so that stalled requests keep no ordinary one out.
 
-**Tests.** In `internal/agent`, `TestCopiesCountTowardsTheBoundOnMemory`, `TestDecodingARequestStaysWithinTheBoundOnMemory` and `TestARequestWithTooManyOpsIsRefusedBeforeTheyAreDecoded`. `TestRequestsThatAreStillArrivingCountTowardsTheBoundOnMemory` is marked.
+**What remains.** The decoding of a line on the libraries' socket is not charged, and has no test. Each connection decodes one at a time. To bound its values would refuse a large `executemany`, which sends all of its strings.
+
+**Tests.** In `internal/agent`, `TestCopiesCountTowardsTheBoundOnMemory`, `TestDecodingARequestStaysWithinTheBoundOnMemory`, `TestARequestWithTooManyOpsIsRefusedBeforeTheyAreDecoded` and `TestRequestsThatAreStillArrivingCountTowardsTheBoundOnMemory`.
 
 **Cost.** A `Begin` is read twice, which was not measured.
