@@ -52,6 +52,7 @@ public abstract sealed class KeelwrightException extends RuntimeException
     ObjectNode error = JsonNodeFactory.instance.objectNode();
     for (Throwable t : causes(thrown)) {
       if (t instanceof CallException call) {
+        error.put("message", shorten(call.getMessage())); // a step that timed out has no reason of the service's
         return error.put("kind", "call").put("cause", call.why().toString()).put("service", call.service()).put("reason", shorten(call.reason()));
       } else if (t instanceof DeclineException || t instanceof ConflictException) {
         return error.put("cause", t instanceof DeclineException ? "declined" : "conflict").put("reason", shorten(t.getMessage()));

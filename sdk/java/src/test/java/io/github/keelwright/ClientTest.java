@@ -75,6 +75,13 @@ class ClientTest {
   }
 
   @Test
+  void aStepThatTimesOutIsNamedInTheAbort() {
+    says(AbortedException.class, "billing: " + Cause.TIMEOUT, () -> desk.run(t -> {
+      throw new CallException("billing", Cause.TIMEOUT, "");
+    }));
+  }
+
+  @Test
   void badInputGetsAClearError() throws Exception {
     var op = new Op("billing", "");
     says(IOException.class, "absent.sock", () -> Keelwright.connect(Cluster.socket("absent"), Duration.ofMillis(100)));
