@@ -967,7 +967,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [mix-106](mix-106-a-listed-key-never-expired.md) | A key that had once been listed as lost never expired | fixed |
 | [mix-107](mix-107-an-empty-name-settled-every-service.md) | An empty name had `keelwright lost` settle every service | fixed |
 | [mix-108](mix-108-a-lost-key-that-no-acceptor-knows.md) | A retry and a repair both apply, if no acceptor knew the lost key | fixed |
-| [mix-109](mix-109-a-list-after-all-disks-were-lost.md) | After a group lost all its disks, a list was called complete | a limit |
+| [mix-109](mix-109-a-list-after-all-disks-were-lost.md) | After a group lost all its disks, a list was called complete | fixed |
 | [adopt-2](adopt-2-a-lost-disk-could-not-return-at-its-address.md) | An acceptor that lost its profile with its disk could not return at its address | fixed |
 | [time-8101](time-8101-saved-transactions-came-in-waves.md) | Under overload, saved transactions came in ever larger waves | fixed |
 | [time-8102](time-8102-lookups-that-were-put-off-went-at-once.md) | Lookups that had been put off all went at once | fixed |
@@ -976,10 +976,14 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-9002](sql-9002-events-waited-after-a-sequence-was-set-back.md) | Events waited for up to a minute after the outbox's sequence was set back | fixed |
 | [sql-9003](sql-9003-a-check-passed-tables-that-did-not-open.md) | `database check` passed blank tables that did not open | fixed |
 | [sql-9004](sql-9004-a-temporary-table-was-called-damage.md) | In MySQL, an abort asked for the repair of a temporary table | fixed |
-| [sql-9005](sql-9005-a-deferred-trigger-takes-a-role-through-a-pooler.md) | Through a pooler, a part whose deferred trigger takes a role stays held | open |
-| [sql-9006](sql-9006-a-malformed-connection-string-shows-its-password.md) | The error for a malformed connection string can show its password | a limit |
+| [sql-9005](sql-9005-a-deferred-trigger-takes-a-role-through-a-pooler.md) | Through a pooler, a part whose deferred trigger takes a role stays held | fixed |
+| [sql-9006](sql-9006-a-malformed-connection-string-shows-its-password.md) | The error for a malformed connection string can show its password | fixed |
 | [core-9001](core-9001-replace-left-a-spares-key-valid.md) | `replace` did not revoke a machine that the group had given the seat to | fixed |
 | [core-9002](core-9002-a-waiting-spares-key-seemed-unused.md) | A waiting spare's key seemed not to be in use | fixed |
 | [core-9003](core-9003-a-seat-was-taken-with-a-revoked-key.md) | A machine took a seat with the key that it had started with | fixed |
 | [core-9004](core-9004-an-emptied-disk-cannot-find-spares.md) | An emptied disk cannot join a group whose other members are all spares | open |
 | [core-9005](core-9005-a-half-agreed-change-holds-up-the-next.md) | A change of seat that is half agreed can keep a dead member's seat empty | open |
+| [sql-10001](sql-10001-a-dump-left-out-a-tables-rows.md) | A store was admitted although a dump had left out one table's rows | fixed |
+| [sql-10002](sql-10002-more-sql-outlived-its-pooled-session.md) | Through a pooler, two more kinds of SQL stayed in the session | fixed |
+| [lang-10003](lang-10003-a-read-only-pool-was-ready.md) | The probe passed with a read-only pool | fixed |
+| [lang-10004](lang-10004-a-time-out-gave-no-reason.md) | In Java, a step's time-out "gave no reason" | fixed |

@@ -31,26 +31,26 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 457 | 2 | 17 | 1 | 477 |
-| security | 56 | 3 | 3 | 0 | 62 |
-| stop | 121 | 29 | 1 | 0 | 151 |
+| wrong | 460 | 2 | 16 | 1 | 479 |
+| security | 57 | 3 | 2 | 0 | 62 |
+| stop | 122 | 28 | 1 | 0 | 151 |
 | late | 43 | 24 | 3 | 0 | 70 |
 | failure | 125 | 26 | 1 | 3 | 155 |
-| report | 29 | 1 | 0 | 0 | 30 |
+| report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 862 | 87 | 25 | 4 | 978 |
+| total | 869 | 86 | 23 | 4 | 982 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 20 | 0 | 6 | 0 | 26 | 11 |
-| security | 7 | 0 | 1 | 0 | 8 | 3 |
-| stop | 11 | 5 | 0 | 0 | 16 | 8 |
+| wrong | 23 | 0 | 5 | 0 | 28 | 12 |
+| security | 8 | 0 | 0 | 0 | 8 | 3 |
+| stop | 12 | 4 | 0 | 0 | 16 | 8 |
 | late | 3 | 1 | 0 | 0 | 4 | 1 |
 | failure | 12 | 3 | 0 | 0 | 15 | 7 |
-| report | 6 | 0 | 0 | 0 | 6 | 3 |
+| report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 62 | 10 | 7 | 0 | 79 | 33 |
+| total | 69 | 9 | 5 | 0 | 83 | 35 |
