@@ -35,11 +35,11 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 122 | 28 | 1 | 0 | 151 |
 | late | 43 | 24 | 3 | 0 | 70 |
-| failure | 125 | 26 | 1 | 3 | 155 |
+| failure | 126 | 26 | 1 | 3 | 156 |
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 869 | 86 | 23 | 4 | 982 |
+| total | 870 | 86 | 23 | 4 | 983 |
 
 ## Filed since `3970b333`
 
@@ -49,8 +49,8 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 12 | 4 | 0 | 0 | 16 | 8 |
 | late | 3 | 1 | 0 | 0 | 4 | 1 |
-| failure | 12 | 3 | 0 | 0 | 15 | 7 |
+| failure | 13 | 3 | 0 | 0 | 16 | 8 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 69 | 9 | 5 | 0 | 83 | 35 |
+| total | 70 | 9 | 5 | 0 | 84 | 36 |

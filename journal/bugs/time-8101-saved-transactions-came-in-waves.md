@@ -21,4 +21,4 @@ To spare the window its cuts for late refusals changed nothing.
 
 **Tests.** That one, and `TestBeginIsRefusedWhileTheWindowIsFullJustAfterAnOverload` (`protocol/client`).
 
-**Cost.** `Begin` says *busy* sooner, and for up to five seconds after an overload whenever the window is full.
+**Cost.** `Begin` says *busy* sooner, and for up to five seconds after an overload whenever the window is full. It did so after a mere stall too, until [time-13001](time-13001-a-short-stall-had-begin-refuse.md).

@@ -39,6 +39,29 @@ func TestBeginIsRefusedWhileTheWindowIsFullJustAfterAnOverload(t *testing.T) {
 	}
 }
 
+func TestBeginIsNotRefusedForACoordinatorThatAStallHasFilled(t *testing.T) {
+	for name, test := range map[string]struct {
+		saved      int
+		retryAfter time.Duration // is how long the coordinator has been full
+		refused    bool
+	}{
+		"a moment's stall":          {firstWindow / 2, flow.RetryAfterPause, false},
+		"a stall with a short line": {firstWindow * 3 / 2, flow.OutageAfter / 2, false},
+		"it has stayed full":        {firstWindow / 2, flow.OutageAfter, true},
+		"a long line has formed":    {firstWindow * 2, flow.RetryAfterPause, true},
+	} {
+		c := new(queuedLinks).clientOfOne()
+		for i := range test.saved {
+			m := protocol.Submit{ID: nthID(i), Ops: []protocol.Op{{Service: "yard"}}, Again: true}
+			c.Start(0, &Call{Submit: m, MaxWait: time.Hour, Done: func(Result) {}})
+		}
+		c.Receive(0, 1, protocol.Refusal{ID: nthID(0), Why: protocol.Why{Cause: protocol.Busy}, RetryAfter: test.retryAfter})
+		if c.Tick(0); c.Backlogged() != test.refused {
+			t.Errorf("%s: Backlogged is %v", name, c.Backlogged())
+		}
+	}
+}
+
 func TestLookupsThatWerePutOffResumeByDegrees(t *testing.T) {
 	const lookups = 10_000
 	net := &queuedLinks{stuck: 1}

@@ -4,6 +4,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
@@ -108,6 +109,12 @@ func (c *Client) Capacity() int {
 func (c *Client) Backlogged() bool {
 	backlogged := func(w *window) bool { return w.overdue > 0 || c.Now < w.waryUntil && w.InFlight >= w.Max }
 	return len(c.epochs) > 0 && slices.ContainsFunc(c.windows, backlogged)
+}
+
+// outlastsAStall reports whether a coordinator that has no room is overloaded, since a stall fills it for a moment too.
+// Either it has stayed full, as the pause that it asks for shows, or a long line has formed here.
+func (w *window) outlastsAStall(retryAfter time.Duration) bool {
+	return retryAfter >= flow.OutageAfter || w.Waiting.Len() >= firstWindow
 }
 
 // noteOverload follows a coordinator's having no room for such a transaction, or one's bypassing the window.
