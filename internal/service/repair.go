@@ -102,6 +102,10 @@ func (h *Host) findRepair(lost api.Part) (r steps.Reply, err error) {
 
 var errCommittedAgain = api.Declined("the lost transaction's key has committed again since the restore, so settle it in place of a repair")
 
+// A slot that leaves a restored store goes without its lost keys, and with those of any retries. Neither can be seen from here.
+var errKeyMoved = api.Declined("the slot of the lost transaction's key has moved since the restore, so a retry may apply it too: " +
+	"ask `keelwright key` about it, mend what this store lacks, and settle the part")
+
 // completeRepair gives the store what the lost part would have left in it: its result, and its key or a copy of that.
 func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part, repairKey, client string, result []byte, repair steps.Record) error {
 	listed, _, err := work.Claim(ctx, entryKey(lost), nil)
@@ -150,8 +154,11 @@ func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part,
 			return err
 		}
 	}
+	var moved *shard.Redirect
 	switch _, taken, err := h.reserve(ctx, work, lost.Service, string(entry.Key), client); {
-	case errors.As(err, new(*shard.Redirect)): // its slot has moved, and the copies still keep it from committing twice
+	case errors.As(err, &moved) && h.p.sharding.IsGiving(ctx, work, moved.Slot):
+		return errKeyMoved
+	case moved != nil: // the slot left before the restore, so its owner has the key, or had a part of its own
 		return nil
 	case taken || err == errAnothersKey:
 		return errCommittedAgain

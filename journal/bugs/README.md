@@ -988,3 +988,5 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-10002](sql-10002-more-sql-outlived-its-pooled-session.md) | Through a pooler, two more kinds of SQL stayed in the session | fixed |
 | [lang-10003](lang-10003-a-read-only-pool-was-ready.md) | The probe passed with a read-only pool | fixed |
 | [lang-10004](lang-10004-a-time-out-gave-no-reason.md) | In Java, a step's time-out "gave no reason" | fixed |
+| [shard-11001](shard-11001-a-repair-doubled-a-retry-whose-key-had-moved.md) | A repair doubled a retry whose key had moved | fixed |
+| [shard-11002](shard-11002-a-lost-key-commits-again-after-a-move.md) | A lost key commits again after its slot has moved | open |

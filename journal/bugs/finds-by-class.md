@@ -31,7 +31,7 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 460 | 2 | 16 | 1 | 479 |
+| wrong | 461 | 3 | 16 | 1 | 481 |
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 122 | 28 | 1 | 0 | 151 |
 | late | 43 | 24 | 3 | 0 | 70 |
@@ -39,13 +39,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 870 | 86 | 23 | 4 | 983 |
+| total | 871 | 87 | 23 | 4 | 985 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 23 | 0 | 5 | 0 | 28 | 12 |
+| wrong | 24 | 1 | 5 | 0 | 30 | 14 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 12 | 4 | 0 | 0 | 16 | 8 |
 | late | 3 | 1 | 0 | 0 | 4 | 1 |
@@ -53,4 +53,4 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 70 | 9 | 5 | 0 | 84 | 36 |
+| total | 71 | 10 | 5 | 0 | 86 | 38 |

@@ -242,6 +242,15 @@ func (s *Shard) Fence(ctx context.Context, work api.Work, slot shard.Slot) error
 	return err
 }
 
+// IsGiving reports whether a slot that [Shard.Fence] has refused is leaving this store, or has left it since its last restore.
+func (s *Shard) IsGiving(ctx context.Context, work api.Work, slot shard.Slot) bool {
+	r, err := s.share(ctx, work, slot)
+	if _, read := err.(*shard.Redirect); !read {
+		return true
+	}
+	return r.Phase.Owned() || r.Gave && r.Tenure == s.self().Tenure
+}
+
 func (s *Shard) share(ctx context.Context, work api.Work, slot shard.Slot) (r shard.Record, err error) {
 	if !slot.Valid() {
 		return r, shard.ErrNoKey
