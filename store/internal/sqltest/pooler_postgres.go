@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"database/sql"
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
@@ -18,4 +19,15 @@ func (d *Dialect) ThroughPgBouncer(t *testing.T) *Dialect {
 		return pooler.DSN()
 	}
 	return &copied
+}
+
+// awaitPooler is for a server that has just restarted. PgBouncer turns clients away after a failed login, until one has succeeded.
+func (db *Database) awaitPooler() {
+	if db.dialect.pooled == nil {
+		return
+	}
+	pool, err := sql.Open("pgx", db.DSN)
+	Check(db.t, err)
+	defer pool.Close()
+	Eventually(db.t, "the pooler reaches the server", func() bool { return pool.Ping() == nil })
 }

@@ -200,7 +200,10 @@ func (db *Database) WantTotal(want int64) {
 }
 
 // Store opens a replica, until the test ends.
-func (db *Database) Store() storetest.Shared { return db.open(db.DSN) }
+func (db *Database) Store() storetest.Shared {
+	db.awaitPooler()
+	return db.open(db.DSN)
+}
 
 // Proxied opens a replica whose statements the test can catch.
 func (db *Database) Proxied() (storetest.Shared, *localdb.Proxy) {
