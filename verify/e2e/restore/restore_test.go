@@ -311,8 +311,9 @@ func TestAListIsNotCompleteIfItsGroupHasLostEveryDiskSinceTheCopy(t *testing.T) 
 		check(w.cluster.StartAcceptor(a.ID))
 	}
 	stop = w.serve("vessel", vessel)
+	kiosk := w.dial("kiosk") // the desk may still take an id from a series that was lost, and that is never decided
 	w.eventually("a booking commits", func() bool {
-		_, err := w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: []byte("order-9999")}}, keelwright.ReadYourWrites())
+		_, err := kiosk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: []byte("order-9999")}}, keelwright.ReadYourWrites())
 		return err == nil
 	})
 	stop()
