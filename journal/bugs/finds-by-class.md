@@ -35,11 +35,11 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 122 | 28 | 1 | 0 | 151 |
 | late | 43 | 24 | 3 | 0 | 70 |
-| failure | 126 | 26 | 1 | 3 | 156 |
+| failure | 127 | 26 | 1 | 3 | 157 |
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 871 | 87 | 23 | 4 | 985 |
+| total | 872 | 87 | 23 | 4 | 986 |
 
 ## Filed since `3970b333`
 
@@ -49,8 +49,8 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 12 | 4 | 0 | 0 | 16 | 8 |
 | late | 3 | 1 | 0 | 0 | 4 | 1 |
-| failure | 13 | 3 | 0 | 0 | 16 | 8 |
+| failure | 14 | 3 | 0 | 0 | 17 | 9 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 71 | 10 | 5 | 0 | 86 | 38 |
+| total | 72 | 10 | 5 | 0 | 87 | 39 |
