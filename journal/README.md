@@ -67,6 +67,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [spares](spares.md): The members agree on one change of seat at a time, and a spare needs no CA to take it.
 - [durable-events](durable-events.md): The outbox publishes only where an acknowledgement is durable.
 - [upgrades](upgrades.md): A running cluster and older stores are upgraded with nothing lost.
+- [upgrades-from-outside](upgrades-from-outside.md): Old programs, shards, libraries and a standby are taken through an upgrade.
 - [operator-defaults](operator-defaults.md): Which unsafe defaults became refusals, and why some stay.
 - [marks-of-a-returning-acceptor](marks-of-a-returning-acceptor.md): Shortened marks undid part of a word, and old ones displaced the latest.
 - [review-of-changed-checks-since-3970b333](review-of-changed-checks-since-3970b333.md): Which checks became looser, which limits are trade-offs, and a split that a rule had left.
