@@ -83,8 +83,9 @@ func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, 
 		return commit{}, &api.UnknownError{Err: textOf(why)}
 	case reply.Found:
 		return c.recall(ctx, p, reply.Value)
-	case string(reply.Value) == steps.MayLackKey:
-		if done, err := c.checkCopies(ctx, p); err != nil {
+	}
+	if p.doubt = steps.DecodeDoubt(reply.Value); p.doubt != nil {
+		if done, err := c.checkCopies(ctx, p); err != nil || done.Repeated {
 			return done, err
 		}
 	}

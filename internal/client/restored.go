@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/protocol"
+	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -38,6 +40,9 @@ func (p *plan) noteReached(tally steps.Tally) {
 		}
 	}
 	note(p.keyService)
+	for _, store := range p.doubt.Stores(p.keyService) { // whose list of lost parts does not move with the key's slot
+		note(store)
+	}
 	for _, op := range p.ops {
 		note(op.Service)
 	}
@@ -49,9 +54,13 @@ func (p *plan) noteReached(tally steps.Tally) {
 	}
 }
 
-// checkCopies follows a restored store's word that a key is free. It returns nil if no service of the tries knows better.
+// checkCopies follows a word that a key is free, if that came with a doubt. It returns nothing if no service of the tries knows better.
 func (c *Client) checkCopies(ctx context.Context, p *plan) (commit, error) {
 	p.noteReached(steps.Tally{})
+	if done, err := c.checkFormerOwners(ctx, p); err != nil || done.Repeated {
+		return done, err
+	}
+	restored := p.doubt.Stores(p.keyService)
 	for _, service := range p.reached {
 		reply, err := c.conn.Request(ctx, steps.Outgoing{
 			Service: service, MaxWait: api.Lease, Request: steps.Request{Kind: steps.FindCopy, Data: steps.CopyOfKey(p.keyService, p.key)},
@@ -62,14 +71,35 @@ func (c *Client) checkCopies(ctx context.Context, p *plan) (commit, error) {
 			err = textOf(why)
 			fallthrough
 		case err != nil:
-			return commit{}, &api.UnknownError{Err: fmt.Errorf("%s has been restored, and %s did not say whether the key had committed before that: %w", p.keyService, service, err)}
+			return commit{}, &api.UnknownError{Err: fmt.Errorf("%s has been restored, and %s did not say whether the key had committed before that: %w", strings.Join(restored, " or "), service, err)}
 		case reply.Found && len(reply.Value) != len(api.ID{}):
 			return commit{}, &api.UnknownError{Err: errors.New("a client of another name has committed under this key, so this try has applied nothing")}
 		case reply.Found:
-			lost := &api.UnappliedError{ID: api.ID(reply.Value), Services: []string{p.keyService},
-				Err: fmt.Errorf("%w: its store has been restored, and has lost the key with its part. This try has applied nothing. See `keelwright lost %s`", api.ErrLost, p.keyService)}
+			lost := &api.UnappliedError{ID: api.ID(reply.Value), Services: restored,
+				Err: fmt.Errorf("%w: its store has been restored, and has lost the key with its part. This try has applied nothing. See `keelwright lost %s`", api.ErrLost, strings.Join(restored, "` and `keelwright lost "))}
 			api.MarkKeyed(lost)
 			return commit{Result: api.Result{ID: lost.ID, Repeated: true}}, lost
+		}
+	}
+	return commit{}, nil
+}
+
+// checkFormerOwners asks the other shards of the key's service. One that kept the key itself has no copy, but a move leaves it the key.
+func (c *Client) checkFormerOwners(ctx context.Context, p *plan) (commit, error) {
+	for _, store := range p.reached {
+		if store == p.keyService || shard.Service(store) != shard.Service(p.keyService) {
+			continue
+		}
+		reply, err := c.conn.Request(ctx, steps.Outgoing{
+			Service: store, MaxWait: api.Lease, Request: steps.Request{Kind: steps.Check, Slot: shard.Earlier, Data: []byte(p.key)},
+		})
+		if err == nil && reply.Failure != nil {
+			err = textOf(reply.Failure)
+		}
+		if err != nil {
+			return commit{}, &api.UnknownError{Err: fmt.Errorf("a restore may have lost the key, and %s did not say whether it has it: %w", store, err)}
+		} else if reply.Found {
+			return p.readKept(reply.Value)
 		}
 	}
 	return commit{}, nil

@@ -140,5 +140,6 @@ type Key struct {
 
 	Elsewhere bool `json:"elsewhere,omitempty"` // it is a shard, and does not own the key
 	Reserved  bool `json:"reserved,omitempty"`  // a try has it now
-	MayLack   bool `json:"may_lack,omitempty"`  // it is free, but the store has lately been restored
+
+	Restored []string `json:"restored,omitempty"` // it is free, but these stores may have lost it
 }

@@ -177,15 +177,16 @@ func (h *Host) reserve(ctx context.Context, work api.Work, service, key, client 
 		return h.reserveRepair(ctx, work, lost, key)
 	}
 	first, record := h.keyClaims(service, key)
-	if err := h.p.sharding.Fence(ctx, work, shard.OfHash(first)); err != nil {
+	slot, err := h.p.sharding.FenceKey(ctx, work, first)
+	if err != nil {
 		return nil, false, err
 	}
 	owner, taken, err := work.Claim(ctx, first, []byte(api.OwnedBy+client))
 	if err != nil {
 		return nil, false, err
 	} else if !taken {
-		kept, err = h.vouchForKey(ctx, service)
-		return kept, false, err
+		doubt, err := h.vouchForKey(ctx, service, slot)
+		return doubt.Encode(), false, err
 	}
 	if !h.maySee(client, owner) {
 		return nil, false, errAnothersKey
@@ -221,14 +222,18 @@ func (h *Host) keyClaims(service, key string) (first, record api.ClaimKey) {
 	return first, record
 }
 
-// recall returns the record of a key that was committed before the service had shards. The first shard keeps both
-// its claims until they expire. It needs no fence, since the slot's owner has said that the key is taken.
+// recall returns the record of a key whose slot may have left, since a move leaves both claims here until they expire. Only the
+// first shard has that of a key from before the service had shards. It needs no fence, since it never calls a key free.
 func (h *Host) recall(ctx context.Context, work api.Work, service, key, client string) (kept []byte, found bool, err error) {
-	owner, found, err := work.Claim(ctx, api.NewClaimKey('k', service, key), nil)
+	first, record := h.keyClaims(service, key)
+	owner, found, err := work.Claim(ctx, first, nil)
 	if !found {
 		return nil, false, err
 	} else if !h.maySee(client, owner) {
 		return nil, false, errAnothersKey
+	}
+	if kept, found, err = work.Claim(ctx, record, nil); found || err != nil || h.p.sharding == nil {
+		return kept, found, err
 	}
 	return work.Claim(ctx, recordKey(service, key), nil)
 }

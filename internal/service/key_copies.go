@@ -8,11 +8,12 @@ import (
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/loss"
+	"github.com/keelwright/keelwright/internal/shard/host"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // A key goes back in time with its store. So each other service of a keyed transaction commits a copy with its part: the
-// key's hash, with the id and the client's name. Nobody reads those until the key's store says that it has been restored; see [steps.MayLackKey].
+// key's hash, with the id and the client's name. Nobody reads those until the key's store has a [steps.Doubt].
 
 // A keyCopy is what [steps.CopyOfKey] returns.
 type keyCopy []byte
@@ -80,11 +81,9 @@ func (h *Host) tellKeyCopy(service string, c keyCopy, client string) (steps.Repl
 }
 
 // vouchForKey follows a read that has found a key free. It returns what the client is told with that.
-func (h *Host) vouchForKey(ctx context.Context, service string) ([]byte, error) {
+func (h *Host) vouchForKey(ctx context.Context, service string, slot host.OpenSlot) (steps.Doubt, error) {
 	if err := h.p.failovers.vouch(); err != nil {
 		return nil, err
-	} else if may, err := h.p.mayLackKeys(ctx, service); !may {
-		return nil, err
 	}
-	return []byte(steps.MayLackKey), nil
+	return h.p.mayLackKeys(ctx, service, slot)
 }

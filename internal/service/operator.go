@@ -112,13 +112,14 @@ func (h *Host) findKey(service, key string) (*loss.Key, error) {
 				return kept, has, errors.Join(err, err2)
 			}
 		}
-		if err := h.p.sharding.Fence(ctx, work, shard.OfHash(first)); err != nil {
+		slot, err := h.p.sharding.FenceKey(ctx, work, first)
+		if err != nil {
 			return nil, false, err
 		}
 		owner, taken, err := work.Claim(ctx, first, nil)
 		if !taken && err == nil {
-			doubt, err := h.vouchForKey(ctx, service)
-			found.MayLack = doubt != nil
+			doubt, err := h.vouchForKey(ctx, service, slot)
+			found.Restored = doubt.Stores(service)
 			return nil, false, err
 		} else if !taken {
 			found.Reserved = errors.Is(err, api.ErrConflict)

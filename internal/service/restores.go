@@ -11,6 +11,9 @@ import (
 	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
+	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/host"
+	"github.com/keelwright/keelwright/internal/steps"
 )
 
 // A store remembers that it has been restored, until its books are whole again. That takes five floors for each service,
@@ -106,10 +109,21 @@ func (p *Participant) restoreOf(ctx context.Context, service string) (r loss.Res
 	return r, err
 }
 
-// mayLackKeys reports whether a restore may have lost a key that should still be kept.
-func (p *Participant) mayLackKeys(ctx context.Context, service string) (bool, error) {
-	r, err := p.restoreOf(ctx, service)
-	return r.At > 0 && p.keepsKeysOf(time.Unix(int64(r.At), 0)), err
+// mayLackKeys returns the stores whose restores may have lost a key that should still be kept.
+// Those are this store, and any that the key's slot may have come through.
+func (p *Participant) mayLackKeys(ctx context.Context, service string, slot host.OpenSlot) (doubt steps.Doubt, _ error) {
+	own, err := p.restoreOf(ctx, service)
+	if err != nil {
+		return nil, err
+	}
+	inherited, err := p.sharding.Inherited(ctx, slot)
+	_, self := shard.Split(service)
+	for n, at := range inherited.With(self, own.At) {
+		if at > 0 && p.keepsKeysOf(time.Unix(int64(at), 0)) {
+			doubt = append(doubt, uint8(n))
+		}
+	}
+	return doubt, err
 }
 
 // keepsKeysOf reports whether a key that committed at some time may not have expired. An hour is for the clocks.

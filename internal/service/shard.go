@@ -188,6 +188,15 @@ func (s shardService) HasMark(ctx context.Context, mark protocol.Epoch) (bool, e
 	return s.hasMark(ctx, mark)
 }
 
-func (s shardService) Raise(ctx context.Context, mark protocol.Epoch) error {
-	return s.raise(ctx, mark)
+func (s shardService) Raise(ctx context.Context, marks ...protocol.Epoch) error {
+	return s.raise(ctx, marks...)
+}
+
+func (s shardService) ReadFloor(ctx context.Context, name string) (uint32, error) {
+	return s.readFloor(ctx, name, "")
+}
+
+func (s shardService) RestoredAt(ctx context.Context, service string) (uint32, error) {
+	r, err := s.restoreOf(ctx, service)
+	return r.At, err
 }

@@ -12,6 +12,7 @@
 //  2. Drain. The source copies nothing until all work that found the slot open has ended. No timeout replaces this.
 //     Work from before the split found no slot, so the first move has the store refuse any more, and waits for all that it holds.
 //  3. Carry the keys. An idempotency key has a slot of its own, and its claims are copied with that slot's rows.
+//     So are the [Restores] in which the slot may have lost some.
 //  4. Switch in one transaction. Each end checks that it is at the same position of the same move.
 //     The target must have the source's [Digest], and the source later deletes only rows that still have it.
 //  5. Reopen only through the record, which a prepared switch holds locked.

@@ -1,6 +1,9 @@
 package shard
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	// PageBytes is about how much one transaction copies. It must fit well within a lease on a slow link.
@@ -13,10 +16,24 @@ const (
 
 // A Page is what one transaction copies. In its bytes, each text has a uvarint length and each list a uvarint count:
 //
-//	next(text), list of rows, list of claims
+//	next(text), list of rows, list of claims, four bytes for each of the restores
 type Page struct {
 	Next         []byte // the cursor for the next page, which is empty after the last
 	Rows, Claims []Row
+	Restores     Restores // in a move's first page
+}
+
+// Restores has the Unix time of each shard's latest restore, by number, or 0 if none is known. It is never changed in place.
+type Restores []uint32
+
+// With adds one, unless a later one is there.
+func (rs Restores) With(shard int, at uint32) Restores {
+	if at == 0 {
+		return rs
+	}
+	rs = slices.Concat(rs, make(Restores, max(shard+1-len(rs), 0)))
+	rs[shard] = max(rs[shard], at)
+	return rs
 }
 
 // Encode returns the page's bytes.
@@ -29,6 +46,9 @@ func (p Page) Encode() (b []byte) {
 			text(row.Key)
 			text(row.Value)
 		}
+	}
+	for _, at := range p.Restores {
+		b = binary.BigEndian.AppendUint32(b, at)
 	}
 	return b
 }
@@ -54,6 +74,9 @@ func DecodePage(b []byte) (p Page, err error) {
 		for n := count(); n > 0 && err == nil; n-- {
 			*rows = append(*rows, Row{text(), text()})
 		}
+	}
+	for ; len(b) >= 4 && len(p.Restores) < MaxShards; b = b[4:] {
+		p.Restores = append(p.Restores, binary.BigEndian.Uint32(b))
 	}
 	if len(b) > 0 {
 		err = ErrMalformed

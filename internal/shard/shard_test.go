@@ -82,7 +82,7 @@ func FuzzWhatIsDecodedCanBeEncodedAgain(f *testing.F) {
 	for _, b := range [][]byte{
 		table.Encode(), Record{Drained, 1, 2, 3, 4, 5, 6, Link{7, true}}.Encode(), Record{Phase: Open}.Encode(),
 		Order{Head{Op: Give, Range: Range{1, 9}}, []byte("x")}.Encode(),
-		Page{[]byte("next"), []Row{{[]byte("k"), []byte("v")}}, []Row{{[]byte("claim"), nil}}}.Encode(),
+		Page{[]byte("next"), []Row{{[]byte("k"), []byte("v")}}, []Row{{[]byte("claim"), nil}}, Restores{0, 1}}.Encode(),
 	} {
 		f.Add(b)
 		f.Add(b[:len(b)/2])

@@ -26,7 +26,7 @@ const (
 const (
 	None    Slot = 0      // the caller gave no key
 	Control Slot = 0xffff // a step is an [Order], and a question asks for the [Table]
-	Earlier Slot = 0xfffe // a question asks for the record of an idempotency key from before the service had shards
+	Earlier Slot = 0xfffe // a question asks for the record of an idempotency key at a former owner of its slot
 	List    Slot = 0xfffd // a question asks which shards took part in a transaction
 )
 

@@ -62,6 +62,7 @@ var checks = []check{
 	{"awaiting shards", []string{service, client}, false, goTest("verify/e2e/shards", "TestAwaitingAServiceFails.*|TestAwaitCallsACommitLost.*|TestAShardRefusesAnID.*")},
 	{"visitors", []string{protocol}, false, goTest(protocol+"/hostile", "FuzzVisitorsWithStepsAndDirectVotes")},
 	{"repairs", []string{service, client}, false, goTest("verify/e2e/restore", "TestOnlyAListedPartIsAppliedAgain")},
+	{"keys of restored shards", []string{shardHost, client}, false, goTest("verify/e2e/shards", "TestALostKeyCommitsOnce.*")},
 	{"tags of parts", []string{service}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},
 	{"pauses", []string{pause}, false, goTest(pause, "TestAPauseHasNotHeld.*|TestEveryGroupThat.*|TestAPauseOutlivesIts.*")},

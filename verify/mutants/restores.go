@@ -6,7 +6,19 @@ var restoreBugs = []bug{
 		{protocol, "from.LookupsOnly && m.IsOperators()", "from.LookupsOnly"},
 	}},
 	{"lost-key-is-free", "A client believes a restored store that calls a key free.", []edit{
-		{client, "p.keyInDoubt = string(reply.Value) == steps.MayLackKey", "p.keyInDoubt = false"},
+		{client, "if p.doubt != nil {", "if false {"},
+	}},
+	{"doubt-stays-behind", "A slot leaves a restored shard, and its new owner calls the lost keys free.", []edit{
+		{shardHost, "err = s.inherit(ctx, page.Restores)", "err = s.inherit(ctx, nil)"},
+	}},
+	{"doubt-moves-once", "A shard tells a move's target of its own restore, and not of those that it was told of.", []edit{
+		{shardHost, "return restores.With(int(s.initial.Shard), own), err", "return restores[:0].With(int(s.initial.Shard), own), err"},
+	}},
+	{"doubt-by-generation", "A shard that has no doubt of one slot has none of another of the same generation.", []edit{
+		{shardHost, "if met == open.generation {", "if met == open.generation || slices.Contains(in.met[:], open.generation) {"},
+	}},
+	{"former-owner-is-not-asked", "A key that a move's target has lost commits again at the source, which still has it.", []edit{
+		{client, "if store == p.keyService || ", "if true || "},
 	}},
 	{"unlisted-part-is-repaired", "A repair is applied for a part that nobody has found to be lost.", []edit{
 		{service, "entryKey(lost)); err != nil {", "entryKey(lost)); !listed || err != nil {"},

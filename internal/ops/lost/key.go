@@ -88,9 +88,10 @@ func (o *Operator) findKeyAt(ctx context.Context, service string, stores []strin
 		case r.State == Committed:
 		case k.Reserved:
 			r = KeyReport{Service: service, State: Reserved}
-		case k.MayLack:
-			if r, passing = o.findCopy(ctx, service, key), false; r.State == Free {
-				if err := o.checkKeysListed(ctx, store, a.Restore); err != nil {
+		case k.Restored != nil:
+			r, passing = o.findCopy(ctx, service, key), false
+			for i := 0; i < len(k.Restored) && r.State == Free; i++ {
+				if err := o.checkKeysListed(ctx, k.Restored[i]); err != nil {
 					r.State, r.Error = Unknown, err.Error()
 				}
 			}
@@ -102,8 +103,10 @@ func (o *Operator) findKeyAt(ctx context.Context, service string, stores []strin
 }
 
 // checkKeysListed fails unless a restored store's list has every key that it has lost.
-func (o *Operator) checkKeysListed(ctx context.Context, store string, restore loss.Restore) error {
-	if !restore.Closed || restore.GaveUp {
+func (o *Operator) checkKeysListed(ctx context.Context, store string) error {
+	if a, err := o.ask(ctx, store, loss.Question{Verb: loss.Describe}); err != nil {
+		return err
+	} else if !a.Restore.Closed || a.Restore.GaveUp {
 		return fmt.Errorf("it has been restored, and only a complete list from `keelwright lost %s` shows that it has not lost the key", store)
 	}
 	for page := 0; ; page++ {
@@ -111,6 +114,8 @@ func (o *Operator) checkKeysListed(ctx context.Context, store string, restore lo
 			return err
 		} else if slices.ContainsFunc(a.Parts, func(p loss.Part) bool { return p.Client == "" }) {
 			return errors.New("it has been restored, and has lost some commits whose keys no acceptor knew")
+		} else if slices.ContainsFunc(a.Parts, func(p loss.Part) bool { return p.Client == shard.Mover }) {
+			return errors.New("it has been restored to before a move of slots, and no list has the keys that came with those")
 		}
 	}
 }

@@ -25,9 +25,11 @@ type Server interface {
 	Guard(func() error) error // turns a panic in the store into an error
 	Held(context.Context) ([]protocol.Part, error)
 	HasMark(context.Context, protocol.Epoch) (bool, error)
-	Raise(context.Context, protocol.Epoch) error // a mark, durably
-	Vouch() error                                // fails if the store may lack what a failover has lost
-	Wake()                                       // takes a turn
+	ReadFloor(ctx context.Context, name string) (uint32, error)
+	RestoredAt(ctx context.Context, service string) (uint32, error) // in Unix seconds, or 0
+	Raise(context.Context, ...protocol.Epoch) error                 // marks, durably
+	Vouch() error                                                   // fails if the store may lack what a failover has lost
+	Wake()                                                          // takes a turn
 	Stopped() <-chan struct{}
 	Wait() error // says why it has stopped
 }
@@ -59,6 +61,7 @@ type Shard struct {
 	stamp    atomic.Uint32 // see losses.go
 	wasWhole atomic.Bool   // if its store had no slots when it started
 
+	inherited   inheritance
 	unfenced    unfencedParts
 	guarding    lockingChange
 	cannotGuard atomic.Pointer[api.Declined] // what the last attempt said, if it was that

@@ -113,9 +113,9 @@ func (s *Shard) change(ctx context.Context, tx shard.Tx, o shard.Order) (result 
 			err = awaitEvents(ctx, tx) // only now can the slots have no more
 		}
 	case shard.Export:
-		result, err = exportPage(ctx, tx, o)
+		result, err = s.exportPage(ctx, tx, o)
 	case shard.Import:
-		err = importPage(ctx, tx, o)
+		err = s.importPage(ctx, tx, o)
 	case shard.Give, shard.Disown:
 		result, err = noteCopied(ctx, tx, o.Range, was, records)
 	case shard.Take:
@@ -189,8 +189,13 @@ const maxRowBytes = steps.MaxCalls*shard.PieceBytes - 2*shard.PageBytes
 const fillFor = 200 * time.Millisecond
 
 // exportPage goes on from the rows to the keys, since each further page keeps the slots closed for one more transaction.
-func exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ []byte, err error) {
+func (s *Shard) exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ []byte, err error) {
 	page, began := shard.Page{Next: o.Data}, time.Now()
+	if len(o.Data) == 0 {
+		if page.Restores, err = s.bequeath(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		var found []shard.Row
 		var next []byte
@@ -215,8 +220,11 @@ func exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ []byte, err 
 	}
 }
 
-func importPage(ctx context.Context, tx shard.Tx, o shard.Order) error {
+func (s *Shard) importPage(ctx context.Context, tx shard.Tx, o shard.Order) error {
 	page, err := shard.DecodePage(o.Data)
+	if err == nil {
+		err = s.inherit(ctx, page.Restores)
+	}
 	if err == nil && len(page.Rows) > 0 {
 		err = tx.PutRows(ctx, o.Range, page.Rows)
 	}
