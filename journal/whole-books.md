@@ -57,6 +57,25 @@ A repair may use only the store that lost the part. At first any shard of its se
 
 The copy travels as an empty key with a record, which `3970b333` passes over. For one retention of keys after a restore, a keyed try costs one more round trip for each of its services.
 
+## A lost key whose slot moves
+
+A slot that left a restored store took no doubt with it ([shard-11002](bugs/shard-11002-a-lost-key-commits-again-after-a-move.md)).
+
+| option | result |
+| --- | --- |
+| `shard add` refuses a source whose books are not whole | Rejected: `3970b333` allows a move straight after `shard repair`, and a settled part's key would still be free. |
+| A slot's record has the time of the restore | Not built, since it changes a stored format. |
+| Every target doubts, for one retention after any move | Not built. A service that was never restored would pay a round trip for each service of each keyed try, and nothing would say whose list to ask. |
+| A claim in the slot, which moves as keys do | Not built. To read a claim is to lock it, so the tries of a slot would conflict. |
+| **A move's first page names the restores, and the target keeps them in floors** | Chosen. The floors are the store's, so a target doubts all the slots that it has been given, and passes that on. |
+
+A replica cannot know when another has raised those floors, so it reads them whenever it meets a slot in a new generation.
+The first version remembered generations and not slots. But one command gives one name to all its moves, so a slot from a restored source could hide behind one from a sound source. That is now a planted bug.
+
+By hand, both shards ran behind agents on PostgreSQL, with a Python client. Of eight lost keys six had moved, and no retry was applied.
+
+One case is left, by reading, and the guide states it. A copy does not move with the slots of the service that keeps it, since its name shows no slot. So before `keelwright lost` has run, a retry misses a copy whose work has moved to another shard.
+
 ## What it costs
 
 | what | cost | how it was measured |

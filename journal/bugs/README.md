@@ -989,5 +989,6 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-10003](lang-10003-a-read-only-pool-was-ready.md) | The probe passed with a read-only pool | fixed |
 | [lang-10004](lang-10004-a-time-out-gave-no-reason.md) | In Java, a step's time-out "gave no reason" | fixed |
 | [shard-11001](shard-11001-a-repair-doubled-a-retry-whose-key-had-moved.md) | A repair doubled a retry whose key had moved | fixed |
-| [shard-11002](shard-11002-a-lost-key-commits-again-after-a-move.md) | A lost key commits again after its slot has moved | open |
+| [shard-11002](shard-11002-a-lost-key-commits-again-after-a-move.md) | A lost key commits again after its slot has moved | fixed |
+| [shard-12001](shard-12001-a-key-commits-again-at-its-former-owner.md) | A key committed again at the shard that had given it away | fixed |
 | [lang-11003](lang-11003-the-seals-header-had-no-upgrade-step.md) | The libraries' new header had no upgrade step | fixed |

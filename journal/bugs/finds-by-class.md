@@ -31,7 +31,7 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 461 | 3 | 16 | 1 | 481 |
+| wrong | 463 | 2 | 16 | 1 | 482 |
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 122 | 28 | 1 | 0 | 151 |
 | late | 43 | 24 | 3 | 0 | 70 |
@@ -39,13 +39,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 872 | 87 | 23 | 4 | 986 |
+| total | 874 | 86 | 23 | 4 | 987 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 24 | 1 | 5 | 0 | 30 | 14 |
+| wrong | 26 | 0 | 5 | 0 | 31 | 15 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 12 | 4 | 0 | 0 | 16 | 8 |
 | late | 3 | 1 | 0 | 0 | 4 | 1 |
@@ -53,4 +53,4 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 72 | 10 | 5 | 0 | 87 | 39 |
+| total | 74 | 9 | 5 | 0 | 88 | 40 |

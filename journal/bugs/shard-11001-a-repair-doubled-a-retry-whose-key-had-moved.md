@@ -11,4 +11,4 @@ With a listed key it happened whether the retry came before the move, after it, 
 
 **Test.** `TestARepairDoesNotDoubleARetryWhoseKeyHasMoved`.
 
-**Cost.** Nothing for a booking. Such a part is mended by hand and settled, as one whose work has moved already was. The record cannot show a move that `3970b333` made, or one that a second restore has followed. [shard-11002](shard-11002-a-lost-key-commits-again-after-a-move.md) has the rule that would cover those too.
+**Cost.** Nothing for a booking. Such a part is mended by hand and settled, as one whose work has moved already was. The record cannot show a move that `3970b333` made, or one that a second restore has followed. [shard-11002](shard-11002-a-lost-key-commits-again-after-a-move.md) keeps a retry from committing there too, unless it has no copy to find.

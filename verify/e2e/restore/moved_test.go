@@ -9,7 +9,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/api"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/shard"
 )
@@ -104,8 +103,70 @@ func TestAListedKeyDoesNotCommitAgainAfterAMove(t *testing.T) {
 	}
 	t.Parallel()
 	t.Run("of other slots", func(t *testing.T) { retry(t, false) })
-	t.Run("of its slot", func(t *testing.T) {
-		knownbug.Fails(t, "shard-11002")
-		retry(t, true)
-	})
+	t.Run("of its slot", func(t *testing.T) { retry(t, true) })
+}
+
+// No other service has a copy of these keys. Only the first shard's list has them, and it is made after their slots have left.
+func TestAKeyThatOnlyAListHasIsFoundAfterAMove(t *testing.T) {
+	const orders = 12
+	w, sharded := newWorld(t, 0, secondShard), keelwright.WithShards(1)
+	first := newEmbedded(w)
+	stop := w.serve("vessel", first, sharded)
+	w.serve(secondShard, newEmbedded(w))
+	w.dial(shard.Mover)
+	order := func(n int) (keelwright.Result, error) {
+		return w.desk.Exec(w.ctx, []keelwright.Op{workOf(n)}, keelwright.Key("vessel", refOf(n)), keelwright.ReadYourWrites())
+	}
+	restore := w.copyOf(first, &stop, sharded)
+	var ids []keelwright.ID
+	for n := range orders {
+		ids = append(ids, must(order(n)).ID)
+	}
+	restore()
+	w.asMover("shard", "repair", "vessel", "--shards", "2")
+	w.asMover("shard", "add", secondShard)
+	unused := orders
+	for _, moved := moves(unused); !moved; _, moved = moves(unused) {
+		unused++
+	}
+	w.wantKey(unused, "Outcome: unknown", "keelwright lost vessel`")
+
+	w.lost()
+	w.wantKey(unused, "Outcome: not committed")
+	whollyMoved := 0
+	for n, id := range ids {
+		w.wantKey(n, "Outcome: committed", id.String())
+		r, err := order(n)
+		if lost, is := errors.AsType[*keelwright.UnappliedError](err); !is || !errors.Is(err, keelwright.ErrLost) || r.ID != id || lost.Services[0] != "vessel" {
+			t.Errorf("the retry of order %d gave %+v and %v", n, r, err)
+		}
+		if work, key := moves(n); work && key {
+			whollyMoved++
+		}
+	}
+	if whollyMoved == 0 {
+		t.Error("every retry has a part at the restored shard")
+	}
+	if r, err := order(unused); err != nil || r.Repeated {
+		t.Errorf("a new key gave %+v and %v", r, err)
+	}
+}
+
+// The second shard's list has only the move, and not the keys that came with it.
+func TestKeyDoesNotCallFreeWhatALostMoveHadBrought(t *testing.T) {
+	w := newWorld(t, 0, secondShard)
+	w.serve("vessel", newEmbedded(w), keelwright.WithShards(1))
+	stop := w.serve(secondShard, newEmbedded(w))
+	w.dial(shard.Mover)
+	n := 0
+	for work, key := moves(n); work || !key; work, key = moves(n) {
+		n++
+	}
+	must(w.desk.Exec(w.ctx, []keelwright.Op{workOf(n)}, keelwright.Key("vessel", refOf(n)), keelwright.ReadYourWrites()))
+	w.asMover("shard", "add", secondShard)
+	stop()
+	w.acceptLossOf(secondShard, newEmbedded(w))
+	w.asMover("shard", "repair", "vessel", "--shards", "2")
+	w.lost()
+	w.wantKey(n, "Outcome: unknown", "before a move")
 }
