@@ -65,6 +65,22 @@ func TestAJobThatWaitsOnItsContextHoldsUpNothing(t *testing.T) {
 	})
 }
 
+// A context that had a goroutine to watch the job's would end only later.
+func TestADerivedContextEndsWithItsJobsAndNeedsNoGoroutine(t *testing.T) {
+	withPool(t, func(t *testing.T, s *rig) {
+		type key struct{}
+		own := s.NewContext(prepareJob)
+		derived, cancel := context.WithCancel(context.WithValue(own, key{}, true))
+		defer cancel()
+		if derived.Err() != nil {
+			t.Fatal("it has ended too soon")
+		}
+		if own.Cancel(); derived.Err() == nil {
+			t.Fatal("it did not end with the job's")
+		}
+	})
+}
+
 func TestJobsThatTakeTimeUnannouncedRunSideBySide(t *testing.T) {
 	// Each of the shorter ones is too quick to look stuck.
 	for _, each := range []time.Duration{replaceAfter / 5, time.Second} {
