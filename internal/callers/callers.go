@@ -4,6 +4,7 @@ package callers
 import (
 	"iter"
 	"runtime"
+	"slices"
 )
 
 // maxDepth is how many of the nearest callers are looked at.
@@ -13,7 +14,8 @@ const maxDepth = 256
 func Functions() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		var counters [maxDepth]uintptr
-		frames := runtime.CallersFrames(counters[:runtime.Callers(1, counters[:])])
+		// The copy keeps the whole array off the heap.
+		frames := runtime.CallersFrames(slices.Clone(counters[:runtime.Callers(1, counters[:])]))
 		for {
 			if frame, more := frames.Next(); !yield(frame.Function) || !more {
 				return
