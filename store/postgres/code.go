@@ -38,6 +38,8 @@ type code struct {
 	readWatched string          // a query for their values
 	settable    map[string]bool // has each of the server's own settings, and says whether work may put it back
 
+	watchesUnlisted bool // some of those that are watched are not settable
+
 	// These report whether some SQL names code that leads to a local setting, to one whose name is built, to one for the session,
 	// and to code that cannot be read.
 	reachesSetter, reachesBuilder, reachesSession, reachesUnread func(sql string) bool
@@ -299,6 +301,7 @@ func (s *Store) readCode() (*code, error) {
 	c.watched = slices.DeleteFunc(c.watched, func(name string) bool {
 		return !c.settable[name] && sqlState(conn.QueryRow(ctx, `SELECT pg_catalog.current_setting($1, true)`, name).Scan(nil)) == noPrivilege
 	})
+	c.watchesUnlisted = slices.ContainsFunc(c.watched, func(name string) bool { return !c.settable[name] })
 	c.reachesBuilder = reaches(builders, texts)
 	for name, targets := range links {
 		texts[name] += " " + strings.Join(targets, " ")
