@@ -263,6 +263,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [three-million-a-second](three-million-a-second.md): What would break first at a hundred times the peak.
 - [comparisons](comparisons.md): Against two-phase commit, with and without etcd, and the designs that lost.
 - [dtm](dtm.md): Against DTM, on PostgreSQL.
+- [dtm-again](dtm-again.md): Against DTM on every SQL path, and what a joined part still costs.
 - [results-at-8a061a7a](results-at-8a061a7a.md): Every target and its figure, before the link had shards.
 - [earlier-benchmarks](earlier-benchmarks.md): The figures up to `136a0c2`.
 

@@ -19,4 +19,4 @@ When a coordinator died, Keelwright freed its rows within 30 ms. DTM took about 
 
 **We lost at 2,000 a second,** and hot rows were not the only cause. With uniform keys 36% of our bookings still failed, and none did once each service had a server of its own.
 [Round trips and flushes](sql-round-trips.md#eight-databases-in-one-server) has the cause and a partial repair, and [reservations](reservations.md) the store that needs no prepared transactions.
-DTM has not been run against either.
+[A later comparison](dtm-again.md) has both, and MySQL.
