@@ -17,6 +17,9 @@ const (
 	// within five seconds.
 	longestInLine = 2 * time.Second
 
+	// lastQuestionAfter leaves time for one more question, and for its answer, within five seconds.
+	lastQuestionAfter = flow.LockTime - flow.AskInterval*3/2
+
 	// A submission that is repeated within sameWait of being given up on goes on with the same five seconds.
 	sameWait = 500 * time.Millisecond
 )
