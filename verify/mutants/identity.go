@@ -171,6 +171,9 @@ var identityBugs = []bug{
 	{"closer-keeps-a-commit", "A closer proposes a commit to members that have yet to list it.", []edit{
 		{protocol, "except |= cl.ledger", "_ = cl.ledger"},
 	}},
+	{"closing-overlooks-a-list", "A member finds no commit of a closing epoch on its lists, and so passes none on.", []edit{
+		{protocol, "return bound && bd.commits[name].HasAnyOf(", "return !bound && bd.commits[name].HasAnyOf("},
+	}},
 	{"covered-without-the-mark", "A member drops commits for a mark that only another has.", []edit{
 		{protocol, "delete(from.askedToCover, m.Service)", "delete(from.askedToCover, m.Service); m.Marks = nil"},
 	}},
