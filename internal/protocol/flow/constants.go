@@ -73,8 +73,10 @@ const (
 	// due to a slow disk or a slow handler than to a queue, and a lower limit would not hurry them.
 	leastWhenLate = 128
 
-	// The limits at rest, which are the largest bursts that are let in while answers have been prompt.
-	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
+	// The limits at rest, which are the largest bursts that are let in while answers have been prompt. What a
+	// coordinator refuses goes to a second member, which wakes every service too. So its limit covers the tenth of a
+	// second in which Harborline's peak, begun at once, has no hold yet; see journal/sudden-loads.md.
+	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 4096, 4096
 
 	// RestingPerHost is the same for all the services of one credential. One that is stuck leaves half of it to the others.
 	RestingPerHost = 2 * RestingPerService
