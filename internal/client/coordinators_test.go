@@ -151,6 +151,61 @@ func TestClientsLeaveASlowSoleCoordinatorTogetherAndComeBack(t *testing.T) {
 	})
 }
 
+// offer begins a client's share of Harborline's peak for a while. A commit at the first member takes one time, and at the others another.
+func offer(candidates []Candidate, lasting, atFirst, atOthers time.Duration) (shareOfFirst float64) {
+	const gap = 250 * time.Microsecond
+	first := 0
+	for range lasting / gap {
+		time.Sleep(gap)
+		if x := pick(candidates); x == candidates[0] {
+			x.observe(atFirst)
+			first++
+		} else {
+			x.observe(atOthers)
+		}
+	}
+	return float64(first) / float64(lasting/gap)
+}
+
+// A backlog slows every member, and the busy one most. Each that clients turned to would have the same backlog, and a longer one.
+func TestClientsStayWithASoleCoordinatorThroughABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const busy, idle = 400 * time.Millisecond, 40 * time.Millisecond
+		time.Sleep(time.Until(processStart) + time.Minute)
+		candidates := candidatesOf(1)
+		candidates[0].setCoalescing(true)
+		if share := offer(candidates, 3*time.Second, busy, idle); share < 0.99 {
+			t.Errorf("in a sudden load's first seconds, it had %.2f of the work", share)
+		}
+		offer(candidates, 10*time.Second, busy, idle)
+		if share := offer(candidates, time.Second, busy, idle); share > 0.01 {
+			t.Errorf("the control: after it had stayed so much slower, it had %.2f of the work", share)
+		}
+	})
+}
+
+// Services are woken by two members until the last client is back.
+func TestAClientMostlyExploresTheCoordinatorThatItLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(processStart))
+		candidates := candidatesOf(1)
+		candidates[0].setCoalescing(true)
+		explored := func() (n [3]int) {
+			for i := range 3000 {
+				n[slices.Index(candidates, explore(candidates, candidates[i%3]))]++
+			}
+			return n
+		}
+		if n := explored(); n != [3]int{1000, 1000, 1000} {
+			t.Errorf("the control: with none left, the three were tried %v times", n)
+		}
+		offer(candidates, 10*time.Second, 100*time.Millisecond, 8*time.Millisecond)
+		if n := explored(); n[0] < 2200 || n[2] < 100 {
+			t.Errorf("with the first left, the three were tried %v times", n)
+		}
+	})
+}
+
 func TestPickAnyAvoidsAGroupIfItCan(t *testing.T) {
 	for candidates, i := candidatesOf(2), 0; i < 100; i++ {
 		if pickAny(candidates, 0).group() == 0 {
