@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -106,7 +105,7 @@ func (c *Conn) chooseAtOnce() (_ Candidate, ok bool) {
 	return pick(candidates), true
 }
 
-// ChooseRelay returns the acceptor that is to pass on a try's steps, unless [pickRelay] finds a better one for a service.
+// ChooseRelay returns the acceptor that is to pass on a try's steps, unless [pickRelay] finds a better one.
 func (c *Conn) ChooseRelay() (relay protocol.AcceptorID) {
 	if candidates := c.coordinators.Load().candidates; len(candidates) > 0 {
 		relay = pick(candidates).id()
@@ -274,22 +273,20 @@ func (x Candidate) slowerThan(wait time.Duration) bool {
 	return time.Duration(min(x.usual.Load(), x.recent.Load())) > wait
 }
 
-// pickRelay returns the acceptor for one service's steps. That is the try's own, unless its group has a sole coordinator, which
-// has no time for them. All clients then choose the same one of the other members that are as near, by rendezvous hashing, so
-// that the service's steps can share wake-ups. journal/steps-in-a-crowd.md has the measurements.
-func pickRelay(candidates []Candidate, own protocol.AcceptorID, service string) protocol.AcceptorID {
+// pickRelay returns the acceptor for a step. That is the try's own, unless its group has a sole coordinator, which has no
+// time for them. All clients then choose the last of the other members that are as near, so that steps share wake-ups and
+// packets. journal/steps-in-a-crowd.md and journal/sudden-loads.md have the measurements.
+func pickRelay(candidates []Candidate, own protocol.AcceptorID) protocol.AcceptorID {
 	sole := soleCoordinator(candidates, own.Group())
 	if sole == nil {
 		return own
 	}
-	best, highest, name := sole.id(), uint64(0), uint64(crc32.ChecksumIEEE([]byte(service)))
-	for _, x := range candidates {
-		score := rand.NewPCG(name, uint64(x.id())).Uint64()
-		if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer && score >= highest {
-			best, highest = x.id(), score
+	for _, x := range slices.Backward(candidates) {
+		if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer {
+			return x.id()
 		}
 	}
-	return best
+	return sole.id()
 }
 
 // pickAny chooses at random, and keeps out of one group if it can.

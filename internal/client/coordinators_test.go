@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -225,15 +224,14 @@ func TestStepsAvoidASoleCoordinatorIfAnotherAcceptorIsAsNear(t *testing.T) {
 			candidates[i].Epoch = candidatesOf(1)[i].Epoch
 		}
 		picked := map[protocol.AcceptorID]int{}
-		for i := range 1000 {
-			service := fmt.Sprint("yard-", i)
-			relay := pickRelay(candidates, pick(candidates).id(), service)
-			if picked[relay]++; pickRelay(candidates, 2, service) != relay {
-				t.Fatalf("two tries chose different relays for %s", service)
+		for range 1000 {
+			relay := pickRelay(candidates, pick(candidates).id())
+			if picked[relay]++; pickRelay(candidates, 2) != relay {
+				t.Fatal("two tries chose different relays")
 			}
 		}
 		sole, second, third := picked[0], picked[1], picked[2]
-		if othersAt == 0 && (sole > 0 || second < 300 || third < 300) || othersAt > 0 && sole < 950 {
+		if othersAt == 0 && third < 1000 || othersAt > 0 && sole < 950 {
 			t.Errorf("with the others %v away, the three relayed %d, %d and %d tries", othersAt, sole, second, third)
 		}
 	}

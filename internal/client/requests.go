@@ -77,7 +77,7 @@ func (c *Conn) Request(ctx context.Context, o steps.Outgoing) (steps.Reply, erro
 	}
 	x := exchanges.Get().(*exchange)
 	x.Outgoing, x.client = o, c
-	x.Done, x.Via = x.done, pickRelay(c.coordinators.Load().candidates, o.Via, o.Service)
+	x.Done, x.Via = x.done, pickRelay(c.coordinators.Load().candidates, o.Via)
 	x.Encode(api.RandomTag())
 	// A turn answers several callers, whose next steps would all wait for the next poll. So the last of them sends them.
 	if c.waking.Load() == 0 {
