@@ -173,6 +173,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [swamped](swamped.md): Where a large fleet is short of CPU, its timers slow down, since they were most of the work.
 - [thousands-of-processes](thousands-of-processes.md): Dialers are told when to come back, and the work for each process is spread over its second.
 - [runs](runs.md): The commits of a turn share their phase 2, and a batch's cache misses are taken side by side. Why that cannot also close open-13.
+- [sudden-loads](sudden-loads.md): Why a start at the full rate collapsed and a return was slow, and one relay for all steps.
 - [lanes](lanes.md): A booking waits longest for the link's shards, so there are more of those, and votes are still collected on one thread.
 - [an-acceptors-cost](an-acceptors-cost.md): One thread polls and syncs at a light load, and the state machine touches less memory.
 - [link-shards](link-shards.md): An acceptor's link runs on several cores, and its state machine on whichever thread has news.
