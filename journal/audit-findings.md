@@ -90,7 +90,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 
 ## Results
 
-[The latest run](#the-audit-at-b633fa1b-and-2497dd81) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
+[The latest run](#part-of-the-audit-at-a8d63392) is below. An earlier one was at f5a504f, with fresh seeds, and each of the 109 scenarios ran once and passed. A hundred ran on 20 virtual machines of eight cores, three at a time on each, and `crowd…` and `second-thread` had a machine each.
 The five `libraries-…` ran on one of 32 cores, at 60 bookings a second, and committed 16,986. **At 200 a second three of those five fail;** see finding 23.
 "Slowest lock" counts from when P4's conditions were met; about 3 s is the vote deadline. The slowest answer took 3.6 s on that clock.
 2,874 lookups waited for a bad disk, and 20 for a service that does not exist. `force` was refused 18 times, and committed 94 transactions and aborted 20.
@@ -927,6 +927,42 @@ Starvation is inferred from the machine's figures in each report. `groups`, `sql
 | 30 | The script of `groups` had switched their group off. | kept |
 | 4 | The resumed acceptor of `resumed-4`. | a listed wait |
 | 71 | The starved runs above. | **breaks P4** |
+
+### Part of the audit at a8d63392
+
+177 of 270 scenarios had ended when the run was stopped, five at a time on 13 cores of a crowded machine, and 27 had failed. **No answer was wrong, and no part was lost.** 224 batches of the simulator's seeds passed beside them, and none failed.
+The repeats below were for diagnosis, and are not counted. Each ran alone on six cores, of which other tests took two or three, and had the fix of time-13001 unless it says otherwise.
+
+| failed, with seeds | violations | why |
+| --- | --- | --- |
+| `next-bad-disk-5` (3687294356) | 1 `catches-up`, 905 `answered`, 2 `no-such-service` | **Untraced:** [record-13003](bugs/record-13003-an-epoch-did-not-catch-up-in-time.md). It passed two repeats. |
+| `restored-store-4` (968130831), `old-and-empty-6` (415705426) | 54 and 1 `stalls-cost-time` | [time-13001](bugs/time-13001-a-short-stall-had-begin-refuse.md), which is fixed. The first passed its repeat. |
+| `steps-last-commits-lost-6` (1386449985), `reserve-chaos` (572877905), `reserve-replicas` (3481293789) | 31, 92 and 99 `stalls-cost-time` | `Begin` refused here too, but after commits had taken 0.2 to 2.4 s for over a second. So the overload had lasted, and timers were up to 153 ms late. The first failed its repeat in the same way, while the host took up to 1.3 of the cores. |
+| `forgotten-aborts` (3291203005), `vandal-5` (1643564713) | 1 `no-such-service` each | [time-13002](bugs/time-13002-a-lost-question-made-a-mistyped-lookup-late.md), which is fixed. |
+| `forgotten-aborts-4` (442971380), `forgotten-aborts-6` (1865398345) | 35 and 276 `answered` or `locks-freed` | [open-24](bugs/open-24-a-noticed-old-disk-loses-its-vote.md). All are in a series from before a disk was lost. They began within 0.3 s of the old disk's return, and ended when the other acceptors came back. These scenarios have no mark for it. |
+| `queued-restarts` (2671145878) | 1 `no-such-service` | Probably [open-21](bugs/open-21-a-lookup-for-no-service-waits.md). A majority had restarted since its series opened, though not since it began. Why the series stayed in use for 2 s after the first restart is untraced. |
+| `mysql-failover` (1918086593) | 69 `stalls-cost-time` | [check-51](bugs/check-51-a-slow-server-costs-transactions.md). The server queued for 2 to 9 s a second. It passed its repeat, and so did 3970b333, but each failed about a third of its transactions in `Prepare`. In the failed run that was for want of a connection. |
+| `libraries-one-python-bad-disk-and-blackout` (1963754970) | `keeps-running`, `exercised` | The temporary directory made a socket's path too long. |
+| `libraries-applications` (4116017222), `-agents` (1090374319), `-databases` (3702473488), `-chaos` (992330842), `-heedless` (159557541), `-bad-disk-and-blackout` (3683342957), `-one-python-process` (2448298211), `-one-python-databases` (2931848293) | `answered`, `commits-again`, `lease-ends` | Overloaded. See below. The leases took up to 3.27 s, as in [check-50](bugs/check-50-a-lease-ends-late-on-a-starved-server.md), but were not traced. |
+| `crowd` (3379665201), `crowd-5` (1345131075), `crowd-sockets` (4169428999), `crowd-sockets-slow` (3334815280), `crowd-sockets-steps-6` (3966156730) | `locks-freed`, `answered`, `fair-refusal`, `result-in-time` | Five ran at once, and one alone uses four cores. `crowd` passed its repeat, with no lock over 3.3 s. The others were not repeated. `crowd-5` also waited 30 s in vain for its missing lists, which is untraced. |
+| `crowd-steps` (1234879532), and `crowd-sockets-steps-6` again | `keeps-running` | The inspector was at fault. See below. The one `result-kept` was a call to a service that the rig had just killed, on giving up. |
+
+**The libraries.** These are single runs of `libraries-chaos`, which lasts about 35 s.
+
+| commit | bookings offered a second | committed | CPU, s | result |
+| --- | --: | --: | --: | --- |
+| 3970b333 | 40 | 958 | 118 | passed |
+| now | 40 | 933 | 130 | passed |
+| 3970b333 | 200 | 584 | 136 | passed |
+| now, before time-13001's fix | 200 | 341 | 140 | 17 `answered` |
+
+A fifth of the load already takes 3.7 cores, with the watch on locks. So the full load is an overload, in which most calls are refused as busy and fewer commit than at 40. The 10% more CPU may be noise, and so may the fewer commits at 200. Neither was repeated.
+
+TypeScript's calls with limits of milliseconds came back after 3 s, which looked like a timer. It is none: the rule reports only what is 3 s late, and the delays are spread evenly from 0 to 4 s.
+They wait in the listen queue, before the library sees them. It held up to 206 connections, which is four seconds of that application's calls.
+
+**The inspector** asked again for the results of 12 bookings at a time. In `crowd-steps` it had got through 17,858, at 0.07 s each, when its two minutes ended. A repeated key takes about seven times as long as a lookup, as it did at 3970b333.
+It now asks for 32 at a time in a crowd, and for 12 elsewhere as before. No call, rule or limit has changed. In the repeat it ended in time, but had fewer bookings: no fifth sole coordinator had shown within 30 s, on cores that were never idle. So `crowd-steps` has not passed.
 
 ## Changes to the checkers
 

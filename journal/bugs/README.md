@@ -973,6 +973,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [time-8102](time-8102-lookups-that-were-put-off-went-at-once.md) | Lookups that had been put off all went at once | fixed |
 | [time-13001](time-13001-a-short-stall-had-begin-refuse.md) | After a short stall, `Begin` refused at once | fixed |
 | [time-13002](time-13002-a-lost-question-made-a-mistyped-lookup-late.md) | A lookup for a service that does not exist was late after an acceptor's restart | fixed |
+| [record-13003](record-13003-an-epoch-did-not-catch-up-in-time.md) | An epoch had not caught up five seconds after two old disks came back | open |
 | [core-8201](core-8201-a-prepare-that-outlasts-the-retention.md) | A prepare that is delayed for longer than the retention can need an operator | open |
 | [sql-9001](sql-9001-a-relay-behind-a-pooler-missed-its-standby.md) | A relay behind a pooler could not reach the synchronous standby | fixed |
 | [sql-9002](sql-9002-events-waited-after-a-sequence-was-set-back.md) | Events waited for up to a minute after the outbox's sequence was set back | fixed |

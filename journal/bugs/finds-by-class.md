@@ -34,12 +34,12 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | wrong | 463 | 2 | 16 | 1 | 482 |
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 122 | 28 | 1 | 0 | 151 |
-| late | 43 | 24 | 3 | 0 | 70 |
+| late | 44 | 25 | 3 | 0 | 72 |
 | failure | 127 | 26 | 1 | 3 | 157 |
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 874 | 86 | 23 | 4 | 987 |
+| total | 875 | 87 | 23 | 4 | 989 |
 
 ## Filed since `3970b333`
 
@@ -48,9 +48,9 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | wrong | 26 | 0 | 5 | 0 | 31 | 15 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 12 | 4 | 0 | 0 | 16 | 8 |
-| late | 3 | 1 | 0 | 0 | 4 | 1 |
+| late | 4 | 2 | 0 | 0 | 6 | 1 |
 | failure | 14 | 3 | 0 | 0 | 17 | 9 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 74 | 9 | 5 | 0 | 88 | 40 |
+| total | 75 | 10 | 5 | 0 | 90 | 40 |
