@@ -17,7 +17,8 @@ const (
 	// With fewer threads than this, one that sleeps between polls would keep the link and the log waiting.
 	leastThreadsToPoll = 4
 
-	machinePollInterval = 100 * time.Microsecond
+	// Every transaction waits for a poll three times. A shorter interval is lost in the kernel's slack; see journal/the-last-milliseconds.md.
+	machinePollInterval = 60 * time.Microsecond
 	// After so many polls in vain it runs a round anyway, which finds out whether it is still busy.
 	maxIdlePolls = 10
 )
