@@ -153,6 +153,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [a-wake-ups-cost](a-wake-ups-cost.md): One batch counted line by line, five savings that shrank at full size, and trials in steps.
 - [the-slowest-bookings](the-slowest-bookings.md): Which bookings make the p99, and what shortens their wait.
 - [stalls](stalls.md): The tail comes from the coordinator's state machine and its collections, on a machine with no CPU to spare.
+- [the-last-milliseconds](the-last-milliseconds.md): Fourteen switches of polls, holds and copies taking turns at full size, a profile that is no longer read, and what the slow spells are.
 - [moderation](moderation.md): Services read their sockets at intervals. Superseded by the next entry.
 - [copies](copies.md): A packet is sent twice while its receiver finds that this helps.
 - [holding](holding.md): Outcomes ride with prepares, callers take a client's turns, and where the main job's time goes.
