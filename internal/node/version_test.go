@@ -76,7 +76,7 @@ func TestAClientFromBeforeTheReleaseIsToldToUpgrade(t *testing.T) {
 	client.IsService = true // so that it does not yield
 	runner := run(t, client, config.Acceptor{Address: run(t, acceptor).Addr().String()})
 	err := receive(t, client.Refused(t.Context(), runner, 1))
-	if !strings.Contains(err.Error(), "client/c is from before release 3970b333") || len(sessions) > 0 {
+	if !strings.Contains(err.Error(), "client/c is from before release 0.1.0") || len(sessions) > 0 {
 		t.Errorf("it was told %q, and the acceptor's machine has heard of %d sessions", err, len(sessions))
 	}
 }

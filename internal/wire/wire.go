@@ -38,7 +38,7 @@ var (
 	// ErrVersion means that the envelope was written by a build with another format.
 	ErrVersion = errors.New("wire: unknown format version")
 	// ErrRetired means that the sender is of a release that this one does not work with.
-	ErrRetired = errors.New("is from before release 3970b333, and cannot work with later ones: " +
+	ErrRetired = errors.New("is from before release 0.1.0, and cannot work with later ones: " +
 		"upgrade it, which keeps all its data; see docs/guides/upgrading.md")
 )
 

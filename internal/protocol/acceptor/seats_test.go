@@ -227,7 +227,7 @@ func TestASeatIsNotGivenInAnOddGroupOrBesideTheLastRelease(t *testing.T) {
 		b.Connected(0, 99, old)
 		b.pass(2 * patience)
 		_, asked := took[protocol.SeatBallot](b.bench)
-		if err := b.Offer(b.now, firstSpare); asked || !strings.HasPrefix(fmt.Sprint(err), name+" runs release 3970b333") {
+		if err := b.Offer(b.now, firstSpare); asked || !strings.HasPrefix(fmt.Sprint(err), name+" runs release 0.1.0") {
 			t.Errorf("beside %s it began a ballot: %v, and tells the spare: %v", name, asked, err)
 		}
 		b.Disconnected(b.now, 99)

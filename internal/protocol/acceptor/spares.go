@@ -80,7 +80,7 @@ func (st *seater) obstacle() error {
 	if !st.active() {
 		return errNotActive
 	}
-	const old = "%s runs release 3970b333, which cannot connect to a spare: upgrade it, and spares are then used"
+	const old = "%s runs release 0.1.0, which cannot connect to a spare: upgrade it, and spares are then used"
 	for i := range protocol.Member(st.cfg.Size) {
 		if m := &st.peers.members[i]; m.ofLastRelease && (m.session != nil || st.silentFor(i) < st.cfg.SpareAfter) { // it may only be restarting
 			return fmt.Errorf(old, fmt.Sprint("acceptor ", st.cfg.Group.Acceptor(i)))

@@ -16,7 +16,7 @@ import (
 	"github.com/keelwright/keelwright/verify/e2e/upgrade/app/order"
 )
 
-const refusal = "is from before release 3970b333"
+const refusal = "is from before release 0.1.0"
 
 // A loaded cluster of an earlier commit has its acceptors upgraded, and its other programs are left behind for a while.
 func TestProgramsFromBeforeTheReleaseAreRefusedAndTheirDataOpens(t *testing.T) {
