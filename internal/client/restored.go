@@ -13,6 +13,7 @@ import (
 	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/shard"
+	"github.com/keelwright/keelwright/internal/shard/routes"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -84,12 +85,16 @@ func (c *Client) checkCopies(ctx context.Context, p *plan) (commit, error) {
 	return commit{}, nil
 }
 
-// checkFormerOwners asks the other shards of the key's service. One that kept the key itself has no copy, but a move leaves it the key.
+// checkFormerOwners asks the shards that had the key's slot. One that kept the key itself has no copy, but a move leaves it the key.
 func (c *Client) checkFormerOwners(ctx context.Context, p *plan) (commit, error) {
-	for _, store := range p.reached {
-		if store == p.keyService || shard.Service(store) != shard.Service(p.keyService) {
-			continue
-		}
+	if !p.doubt.Emptied {
+		return commit{}, nil
+	}
+	stores, err := c.conn.Routes.FormerOwners(ctx, p.keyService, routes.KeySlot(p.keyService, p.key))
+	if err != nil {
+		return commit{}, &api.UnknownError{Err: fmt.Errorf("a restore may have lost the key, and %w", err)}
+	}
+	for _, store := range stores {
 		reply, err := c.conn.Request(ctx, steps.Outgoing{
 			Service: store, MaxWait: api.Lease, Request: steps.Request{Kind: steps.Check, Slot: shard.Earlier, Data: []byte(p.key)},
 		})

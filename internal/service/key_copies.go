@@ -81,7 +81,7 @@ func (h *Host) tellKeyCopy(service string, c keyCopy, client string) (steps.Repl
 }
 
 // vouchForKey follows a read that has found a key free. It returns what the client is told with that.
-func (h *Host) vouchForKey(ctx context.Context, service string, slot host.OpenSlot) (steps.Doubt, error) {
+func (h *Host) vouchForKey(ctx context.Context, service string, slot host.OpenSlot) (*steps.Doubt, error) {
 	if err := h.p.failovers.vouch(); err != nil {
 		return nil, err
 	}

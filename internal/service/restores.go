@@ -111,19 +111,23 @@ func (p *Participant) restoreOf(ctx context.Context, service string) (r loss.Res
 
 // mayLackKeys returns the stores whose restores may have lost a key that should still be kept.
 // Those are this store, and any that the key's slot may have come through.
-func (p *Participant) mayLackKeys(ctx context.Context, service string, slot host.OpenSlot) (doubt steps.Doubt, _ error) {
+func (p *Participant) mayLackKeys(ctx context.Context, service string, slot host.OpenSlot) (*steps.Doubt, error) {
 	own, err := p.restoreOf(ctx, service)
 	if err != nil {
 		return nil, err
 	}
 	inherited, err := p.sharding.Inherited(ctx, slot)
 	_, self := shard.Split(service)
+	var restored []uint8
 	for n, at := range inherited.With(self, own.At) {
 		if at > 0 && p.keepsKeysOf(time.Unix(int64(at), 0)) {
-			doubt = append(doubt, uint8(n))
+			restored = append(restored, uint8(n))
 		}
 	}
-	return doubt, err
+	if restored == nil {
+		return nil, err
+	}
+	return &steps.Doubt{Restored: restored, Emptied: slot.WasEmptied()}, err
 }
 
 // keepsKeysOf reports whether a key that committed at some time may not have expired. An hour is for the clocks.

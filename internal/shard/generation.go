@@ -32,7 +32,8 @@ func sameName(a, b uint64) bool { return a&nameBits == b&nameBits }
 
 func wasMoved(generation uint64) bool { return generation&countBits > 1 }
 
-func wasEmptied(generation uint64) bool { return generation&onceEmptied != 0 }
+// WasEmptied reports whether a repair has opened the slot without its rows, in this generation or an earlier one.
+func WasEmptied(generation uint64) bool { return generation&onceEmptied != 0 }
 
 // Later reports whether one generation follows another.
 func Later(a, b uint64) bool { return compare(a, b) > 0 }

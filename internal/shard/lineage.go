@@ -12,7 +12,7 @@ import "slices"
 func (e Entry) follows(given Entry) bool {
 	is := func(got uint64) bool { return sameName(got, given.Generation) && !Later(given.Generation, got) }
 	unlinked := e.Previous == 0 && given.Previous == 0 // as earlier releases left them, with times for names
-	replaced := Later(e.Generation, given.Generation) && (e.Owner != given.Owner || wasEmptied(e.Generation))
+	replaced := Later(e.Generation, given.Generation) && (e.Owner != given.Owner || WasEmptied(e.Generation))
 	// Only a restore can have taken a move from its heir. After one no time shows which move it had, so none counts.
 	if unlinked && replaced && !e.Restored {
 		return e.Generation&nameBits >= given.Generation&nameBits
@@ -117,7 +117,7 @@ func Orphaned(giver int, entry func(shard int) *Entry) (heir int, _ bool) {
 // that later move too. An emptied slot may have rows from any past.
 func RemembersEveryMove(entries []Entry) bool {
 	latest := latestOf(entries)
-	if !latest.serves() || wasEmptied(latest.Generation) {
+	if !latest.serves() || WasEmptied(latest.Generation) {
 		return false
 	}
 	for generation := latest.Generation; wasMoved(generation); {

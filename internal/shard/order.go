@@ -156,7 +156,7 @@ func (s Self) stale(r Record, generation uint64) uint64 {
 	switch {
 	case r.Phase == Leftover:
 		return r.Position
-	case r.Generation == 1 && r.Move == 0 && !wasEmptied(generation) && s.Tenure <= r.Tenure+1:
+	case r.Generation == 1 && r.Move == 0 && !WasEmptied(generation) && s.Tenure <= r.Tenure+1:
 		return Fenced
 	}
 	return 0
@@ -166,7 +166,7 @@ func (s Self) stale(r Record, generation uint64) uint64 {
 // emptied, or if this is not the shard's first restore, since its backup or the owner's may then be of a past that was abandoned.
 func (s Self) Forsakes(o Head, r Record) bool {
 	next, err := s.Apply(o, r)
-	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && (wasEmptied(o.Generation) || s.Restores > 1 || s.Tenure > r.Tenure+1)
+	return err == nil && o.Op == Settle && r.Phase.Owned() && !next.Phase.Owned() && (WasEmptied(o.Generation) || s.Restores > 1 || s.Tenure > r.Tenure+1)
 }
 
 func (s Self) ownedBy(o Head) Record {

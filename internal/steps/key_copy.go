@@ -7,31 +7,42 @@ import (
 	"github.com/keelwright/keelwright/internal/shard"
 )
 
-// A Doubt is the value in the reply that calls a key free, if a restore may lately have lost it. It has the numbers of the
-// restored shards, and 0 for a whole service. The client then asks those and the try's services for copies, by [FindCopy].
-type Doubt []uint8
+// A Doubt is the value in the reply that calls a key free, if a restore may lately have lost it. The client then asks the
+// restored stores and the try's services for copies, by [FindCopy].
+type Doubt struct {
+	Restored []uint8 // the numbers of those shards, and 0 for a whole service
+	Emptied  bool    // a restore has lost a move of the key's slot, so only a former owner may have the key
+}
 
-const doubtPrefix = "restored"
+// An encoded doubt begins with one of these.
+const restoredPrefix, emptiedPrefix = "restored", "emptied"
 
 // Encode returns nil if there is no doubt.
-func (d Doubt) Encode() []byte {
-	if len(d) == 0 {
+func (d *Doubt) Encode() []byte {
+	if d == nil {
 		return nil
+	} else if d.Emptied {
+		return append([]byte(emptiedPrefix), d.Restored...)
 	}
-	return append([]byte(doubtPrefix), d...)
+	return append([]byte(restoredPrefix), d.Restored...)
 }
 
 // DecodeDoubt is the inverse of [Doubt.Encode].
-func DecodeDoubt(value []byte) Doubt {
-	if d, is := bytes.CutPrefix(value, []byte(doubtPrefix)); is {
-		return append(Doubt{}, d...)
+func DecodeDoubt(value []byte) *Doubt {
+	for _, prefix := range []string{restoredPrefix, emptiedPrefix} {
+		if numbers, is := bytes.CutPrefix(value, []byte(prefix)); is {
+			return &Doubt{Restored: bytes.Clone(numbers), Emptied: prefix == emptiedPrefix}
+		}
 	}
 	return nil
 }
 
 // Stores names the restored stores of the key's service.
-func (d Doubt) Stores(service string) (names []string) {
-	for _, n := range d {
+func (d *Doubt) Stores(service string) (names []string) {
+	if d == nil {
+		return nil
+	}
+	for _, n := range d.Restored {
 		names = append(names, shard.Name(shard.Service(service), int(n)))
 	}
 	return names

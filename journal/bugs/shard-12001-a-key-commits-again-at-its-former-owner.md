@@ -6,7 +6,7 @@
 
 **Cause.** The store that keeps a key keeps no copy of it. The second shard's list has only the move, and not the keys that came with it, so `keelwright lost` did not help. By reading, `keelwright key` then called the key free.
 
-**Fix.** A move leaves a key's claims at the source until they expire. So a client in doubt asks the try's other shards of that service for the key itself, and is given the first try's record. `keelwright key` says *unknown* of a free key if the list has a lost move.
+**Fix.** A move leaves a key's claims at the source until they expire. So a client in doubt asks the try's other shards of that service for the key itself, and is given the first try's record. [shard-16001](shard-16001-a-keys-former-owner-had-no-part-in-the-retry.md) has since changed which shards it asks. `keelwright key` says *unknown* of a free key if the list has a lost move.
 
 **Tests.** `TestALostKeyCommitsOnceAtTheShardThatHadGivenItAway`, with its twin for SQL, and `TestKeyDoesNotCallFreeWhatALostMoveHadBrought`. The planted bug is `former-owner-is-not-asked`.
 

@@ -18,7 +18,7 @@ var restoreBugs = []bug{
 		{shardHost, "if met == open.generation {", "if met == open.generation || slices.Contains(in.met[:], open.generation) {"},
 	}},
 	{"former-owner-is-not-asked", "A key that a move's target has lost commits again at the source, which still has it.", []edit{
-		{client, "if store == p.keyService || ", "if true || "},
+		{client, "for _, store := range stores {", "for _, store := range stores[:0] {"},
 	}},
 	{"unlisted-part-is-repaired", "A repair is applied for a part that nobody has found to be lost.", []edit{
 		{service, "entryKey(lost)); err != nil {", "entryKey(lost)); !listed || err != nil {"},

@@ -5,7 +5,7 @@ const shard = "internal/shard"
 // shardBugs break the rules by which slots move. The model of shards breaks each of them too, by a switch of its own.
 var shardBugs = []bug{
 	{"repair-deletes-the-only-copy", "A repair takes a restored shard's rows for stale, whatever became of their slot.", []edit{
-		{shard, "case r.Generation == 1 && r.Move == 0 && !wasEmptied(generation) && s.Tenure <= r.Tenure+1:", "case true:"},
+		{shard, "case r.Generation == 1 && r.Move == 0 && !WasEmptied(generation) && s.Tenure <= r.Tenure+1:", "case true:"},
 	}},
 	{"unnamed-move", "Two clusters' moves of a slot give it the same generation.", []edit{
 		{shard, "name += uint64(random) + 1", "name += uint64(random)*0 + 1"},
@@ -35,7 +35,7 @@ var shardBugs = []bug{
 		{shard, "s.Restores > 1", "false"},
 	}},
 	{"former-owner-unwarned", "A shard that is restored from an abandoned past confirms what it gave away there.", []edit{
-		{shard, "(wasEmptied(latest) || restored || repeated)", "(wasEmptied(latest) || false && (restored || repeated))"},
+		{shard, "(WasEmptied(latest) || restored || repeated)", "(WasEmptied(latest) || false && (restored || repeated))"},
 	}},
 	{"unsafe-leftover-not-spared", "A repair deletes restored leftovers that their slot's owner may lack.", []edit{
 		{shard, "e.Phase == Leftover && e.Move != Emptied && mayLackGift(", "false && e.Move != Emptied && mayLackGift("},

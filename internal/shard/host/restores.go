@@ -37,6 +37,9 @@ type OpenSlot struct {
 	generation uint64
 }
 
+// WasEmptied reports whether a repair has ever opened the slot without its rows and keys.
+func (o OpenSlot) WasEmptied() bool { return shard.WasEmptied(o.generation) }
+
 // FenceKey is [Shard.Fence] for the slot of an idempotency key.
 func (s *Shard) FenceKey(ctx context.Context, work api.Work, first api.ClaimKey) (OpenSlot, error) {
 	if s == nil {

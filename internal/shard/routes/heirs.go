@@ -49,6 +49,22 @@ func (rs *Routes) CheckHeirs(ctx context.Context, name string, justCommitted boo
 	}
 }
 
+// FormerOwners returns the other shards that have had a slot, or have been told of it. Each table names the shards that
+// got slots from its own, so the search from the first finds them all.
+func (rs *Routes) FormerOwners(ctx context.Context, owner string, slot shard.Slot) (names []string, _ error) {
+	service, own := shard.Split(owner)
+	for n, shards := 0, own+1; n < shards; n++ {
+		t, err := rs.read(rs.of(service), service, n, 0).wait(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%s has not said which slots it has had: %w", shard.Name(service, n), err)
+		}
+		if shards = max(shards, t.Shards()); n != own && t.Entries[slot].Generation > 0 {
+			names = append(names, shard.Name(service, n))
+		}
+	}
+	return names, nil
+}
+
 // awaitTable is [Routes.AwaitTable] for a table that may be a little old.
 func (rs *Routes) awaitTable(ctx context.Context, service string, n int, maxAge time.Duration) (*shard.Table, error) {
 	t, err := persist(ctx, func() (*shard.Table, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/shard/routes"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -192,4 +193,67 @@ func loseTheGift(b *keyedBank) {
 	}
 	b.deposit(b.desk, fresh)
 	b.audit(key, fresh)
+}
+
+// The key and the work leave the first shard for two others, so a new client's retry does not meet the only one that has the key.
+func TestALostKeyCommitsOnceThoughItsFormerOwnerHasNoPartInTheRetry(t *testing.T) {
+	loseTheGiftAmongThree(newKeyedBank(t, newEmbedded))
+}
+
+func TestInSQLALostKeyCommitsOnceThoughItsFormerOwnerHasNoPartInTheRetry(t *testing.T) {
+	inEachDatabase(t, func(t *testing.T, kind localdb.Kind) { loseTheGiftAmongThree(newKeyedBank(t, onServer(kind))) })
+}
+
+func loseTheGiftAmongThree(b *keyedBank) {
+	const keysSlot, worksSlot = shard.Slots, shard.Slots / 2
+	deposit := func(tag string) (keelwright.Result, error) {
+		desk, key := b.dial("desk"), keelwright.Key(service, keyAt(keysSlot, tag))
+		return patiently(func() (keelwright.Result, error) {
+			return desk.Exec(b.ctx(), []keelwright.Op{op(customerAt(worksSlot) + "/" + tag)}, key, keelwright.ReadYourWrites())
+		})
+	}
+	first := must(deposit("first"))
+	b.add()
+	check(b.mover().Spread(b.ctx(), 3))
+	if s := b.survey(); s[1].Entries[keysSlot].Phase != shard.Open || s[2].Entries[worksSlot].Phase != shard.Open {
+		b.Fatal("the slots have not gone to the second shard and the third")
+	}
+	b.lose(1, 1)
+	if again, err := deposit("first"); again.ID != first.ID || !again.Repeated {
+		b.Errorf("the retry of %v gave %+v and %v", first.ID, again, err)
+	}
+	must(deposit("fresh"))
+	b.audit(customerAt(worksSlot)+"/first", customerAt(worksSlot)+"/fresh")
+}
+
+// The only copy of this key is at the first shard, which has since given the work's slot to the third. No list has been made.
+func TestALostKeyCommitsOnceThoughItsCopyStaysBehindTheWork(t *testing.T) {
+	const keysSlot, worksSlot = shard.Slots/2 + 1, shard.Slots / 2
+	retry := func(t *testing.T, shards int) {
+		b, deposit := newKeyedBank(t, newEmbedded), customerAt(worksSlot)+"/first"
+		book := func() (keelwright.Result, error) {
+			desk, key := b.dial("desk"), keelwright.Key(service, keyAt(keysSlot, "first"))
+			return patiently(func() (keelwright.Result, error) {
+				return desk.Exec(b.ctx(), []keelwright.Op{op(deposit)}, key, keelwright.ReadYourWrites())
+			})
+		}
+		check(b.mover().Spread(b.ctx(), 2))
+		backup := b.exchange(1, b.branches[1].(embeddedBranch).dir, 0)
+		first := must(book())
+		b.exchange(1, backup, 1)
+		check(b.mover().Repair(b.ctx(), 2))
+		for len(b.branches) < shards {
+			b.add()
+		}
+		check(b.mover().Spread(b.ctx(), shards))
+		if again, err := book(); again.ID != first.ID || !errors.Is(err, keelwright.ErrLost) {
+			b.Errorf("the retry of %v gave %+v and %v", first.ID, again, err)
+		}
+		b.audit(deposit)
+	}
+	t.Run("control", func(t *testing.T) { retry(t, 2) })
+	t.Run("moved", func(t *testing.T) {
+		knownbug.Fails(t, "shard-16002")
+		retry(t, 3)
+	})
 }
