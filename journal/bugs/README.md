@@ -993,4 +993,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-11001](shard-11001-a-repair-doubled-a-retry-whose-key-had-moved.md) | A repair doubled a retry whose key had moved | fixed |
 | [shard-11002](shard-11002-a-lost-key-commits-again-after-a-move.md) | A lost key commits again after its slot has moved | fixed |
 | [shard-12001](shard-12001-a-key-commits-again-at-its-former-owner.md) | A key committed again at the shard that had given it away | fixed |
+| [shard-16001](shard-16001-a-keys-former-owner-had-no-part-in-the-retry.md) | A key committed again if its former owner had no part in the retry | fixed |
+| [shard-16002](shard-16002-an-unlisted-key-with-no-copy-commits-again.md) | A lost key with no copy in reach commits again until it is listed | open |
+| [sql-16003](sql-16003-a-move-made-the-claims-witness-expire.md) | A move made the claims' witness expire, and the shard then stopped | fixed |
 | [lang-11003](lang-11003-the-seals-header-had-no-upgrade-step.md) | The libraries' new header had no upgrade step | fixed |

@@ -31,26 +31,26 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 463 | 2 | 16 | 1 | 482 |
+| wrong | 464 | 3 | 16 | 1 | 484 |
 | security | 57 | 3 | 2 | 0 | 62 |
-| stop | 122 | 28 | 1 | 0 | 151 |
+| stop | 123 | 28 | 1 | 0 | 152 |
 | late | 44 | 25 | 3 | 0 | 72 |
 | failure | 127 | 26 | 1 | 3 | 157 |
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 875 | 87 | 23 | 4 | 989 |
+| total | 877 | 88 | 23 | 4 | 992 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 26 | 0 | 5 | 0 | 31 | 15 |
+| wrong | 27 | 1 | 5 | 0 | 33 | 16 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
-| stop | 12 | 4 | 0 | 0 | 16 | 8 |
+| stop | 13 | 4 | 0 | 0 | 17 | 9 |
 | late | 4 | 2 | 0 | 0 | 6 | 1 |
 | failure | 14 | 3 | 0 | 0 | 17 | 9 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 75 | 10 | 5 | 0 | 90 | 40 |
+| total | 77 | 11 | 5 | 0 | 93 | 42 |
