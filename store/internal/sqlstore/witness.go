@@ -31,10 +31,11 @@ var (
 	witnessPart = Key(keelwright.Part{Tx: keelwright.ID{0: 0xff, 0xff}, Service: "keelwright: whole"})
 )
 
-// ClaimWitness is that of the claims. Its stamp is neither due nor waiting for a date.
+// ClaimWitness is that of the claims. Its stamp is neither due nor waiting for a date. It has a value,
+// since a move takes an empty claim for a key, and gives the target's copy a stamp that expires.
 func (s ProbeSyntax) ClaimWitness() Witness {
 	k := fmt.Sprintf(s.bytes, witnessKey)
-	return Witness{"keelwright_claim", `k = ` + k, fmt.Sprintf(`(k, value, stamp) VALUES (%s, '', %d)`, k, int64(1<<63-1))}
+	return Witness{"keelwright_claim", `k = ` + k, fmt.Sprintf(`(k, value, stamp) VALUES (%s, 'whole', %d)`, k, int64(1<<63-1))}
 }
 
 // Witnesses returns those of a store whose parts are the server's prepared transactions.
