@@ -66,6 +66,16 @@ func checkKeyAt(service, key string) error {
 // firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
 // there has been none, it returns their error. It waits while another try has the key reserved.
 func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
+	done, err := c.findEarlier(ctx, p, failure)
+	if isUnapplied(err) {
+		// We hold no reservation, so the copy may be of a try that has committed since the key was found free. The key is
+		// lost only if its store lacks it after the copy has been seen.
+		return c.findEarlier(ctx, p, failure)
+	}
+	return done, err
+}
+
+func (c *Client) findEarlier(ctx context.Context, p *plan, failure error) (commit, error) {
 	var reply steps.Reply
 	var err error
 	for again := true; again; again = err == nil && reply.Failure != nil && c.follow(ctx, p, *reply.Failure) {
