@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/keelwrighttest"
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -168,6 +169,28 @@ func TestAPartWhoseDeferredTriggerTakesARoleCanBeAbortedThroughAPooler(t *testin
 	db.Do(`CREATE OR REPLACE FUNCTION as_clerk() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN RETURN NULL; END $$`)
 	store, control := open(t, db.DSN, count), sqltest.Request(2, "k")
 	sqltest.Check(t, errors.Join(store.Prepare(ctx, control), store.Commit(ctx, control.Part)))
+}
+
+func TestATriggerThatLeavesNothingInTheSessionRunsThroughAPooler(t *testing.T) {
+	for name, body := range map[string]string{
+		"control":           `EXECUTE 'SELECT 1'; RAISE DEBUG 'the load is too heavy'`,
+		"a message":         `EXECUTE 'SELECT 1'; RAISE DEBUG 'load exceeded'`,
+		"a role given back": `SET LOCAL ROLE clerk; SET LOCAL ROLE NONE`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if name != "control" {
+				knownbug.Fails(t, "sql-16004")
+			}
+			db, ctx, req := bouncing(t).AsService().Database(t), t.Context(), sqltest.Request(1, "k")
+			db.Do(`CREATE ROLE clerk`, `GRANT clerk TO `+localdb.ServiceUser,
+				`CREATE FUNCTION weigh() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN `+body+`; RETURN NULL; END $$`,
+				`CREATE CONSTRAINT TRIGGER weigh AFTER INSERT ON counts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION weigh()`)
+			store := open(t, db.DSN, count)
+			sqltest.Check(t, store.Prepare(ctx, req))
+			sqltest.Check(t, store.Commit(ctx, req.Part))
+			db.WantTotal(1)
+		})
+	}
 }
 
 func TestJoinedCallsThroughAPoolerKeepTheirTenantsAndLoseNoSetting(t *testing.T) {
