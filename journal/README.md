@@ -68,6 +68,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [durable-events](durable-events.md): The outbox publishes only where an acknowledgement is durable.
 - [upgrades](upgrades.md): A running cluster and older stores are upgraded with nothing lost.
 - [upgrades-from-outside](upgrades-from-outside.md): Old programs, shards, libraries and a standby are taken through an upgrade.
+- [late-changes-from-outside](late-changes-from-outside.md): The last fixes are tried beside shards, restores, poolers and an upgrade.
 - [operator-defaults](operator-defaults.md): Which unsafe defaults became refusals, and why some stay.
 - [marks-of-a-returning-acceptor](marks-of-a-returning-acceptor.md): Shortened marks undid part of a word, and old ones displaced the latest.
 - [review-of-changed-checks-since-3970b333](review-of-changed-checks-since-3970b333.md): Which checks became looser, which limits are trade-offs, and a split that a rule had left.

@@ -996,4 +996,5 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-16001](shard-16001-a-keys-former-owner-had-no-part-in-the-retry.md) | A key committed again if its former owner had no part in the retry | fixed |
 | [shard-16002](shard-16002-an-unlisted-key-with-no-copy-commits-again.md) | A lost key with no copy in reach commits again until it is listed | open |
 | [sql-16003](sql-16003-a-move-made-the-claims-witness-expire.md) | A move made the claims' witness expire, and the shard then stopped | fixed |
+| [sql-16004](sql-16004-harmless-triggers-are-refused-through-a-pooler.md) | Some harmless triggers and routines are refused through a pooler | open |
 | [lang-11003](lang-11003-the-seals-header-had-no-upgrade-step.md) | The libraries' new header had no upgrade step | fixed |
