@@ -13,7 +13,7 @@ import (
 	"github.com/keelwright/keelwright/store/postgres/internal/standbys"
 )
 
-// Check makes the checks of [Open], and changes nothing. It returns nil if a store would open.
+// Check makes the checks of [Open], and changes nothing. It returns nil if a store would open, and could write.
 // Otherwise the error lists all that must change, with the statements to run.
 func Check(ctx context.Context, connString string, opts ...Option) error {
 	_, err := Open(ctx, connString, NoHandler, append(slices.Clip(opts), func(s *settings) { s.onlyChecks = true })...)
@@ -35,6 +35,20 @@ func checkAll(ctx context.Context, conn *pgx.Conn) error {
 	listed := standbys.New(conn.Config())
 	defer listed.Close()
 	return errors.Join(err, listed.CheckListed(ctx, conn.PgConn()))
+}
+
+// checkWritable objects only in a [Check]. A store that opens on a read-only database may still have held parts to finish.
+func (s *Store) checkWritable(ctx context.Context, conn *pgx.Conn) error {
+	if !s.onlyChecks {
+		return nil
+	}
+	var readOnly bool
+	err := conn.QueryRow(ctx, `SELECT reset_val::bool FROM pg_settings WHERE name = '`+readOnlyDefault+`'`).Scan(&readOnly)
+	if readOnly {
+		return errors.New("the store's connections are read-only, so it cannot vote: " +
+			"turn " + readOnlyDefault + " off in the connection string, or for the role or the database")
+	}
+	return err
 }
 
 // missingGrants gives one for each privilege that the role lacks on the store's tables. It leaves out those that the store never uses.
