@@ -1,6 +1,6 @@
 # A review of the checks that changed since a8d63392
 
-Somebody who wrote none of the changes read each one to an existing test, scenario, checker, planted bug or mark, from `99b12c44`, where [the last review](review-of-changed-checks-since-6240f1a8.md) ended, up to `a3099dc0`. **The verdicts are model-labelled,** and come from reading unless they say "run".
+Somebody who wrote none of the changes read each one to an existing test, scenario, checker, planted bug or mark, from `99b12c44`, where [the last review](review-of-changed-checks-since-6240f1a8.md) ended, up to `9192646d`. **The verdicts are model-labelled,** and come from reading unless they say "run".
 
 None is looser than its rule, so nothing was restored. No scenario or seed changed, no test lost a case, no planted bug is gone, and no limit on time or cost rose.
 
