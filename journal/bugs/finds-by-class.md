@@ -31,7 +31,7 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 464 | 3 | 16 | 1 | 484 |
+| wrong | 465 | 3 | 16 | 1 | 485 |
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 123 | 28 | 1 | 0 | 152 |
 | late | 44 | 25 | 3 | 0 | 72 |
@@ -39,13 +39,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 877 | 89 | 23 | 4 | 993 |
+| total | 878 | 89 | 23 | 4 | 994 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 27 | 1 | 5 | 0 | 33 | 16 |
+| wrong | 28 | 1 | 5 | 0 | 34 | 17 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 13 | 4 | 0 | 0 | 17 | 9 |
 | late | 4 | 2 | 0 | 0 | 6 | 1 |
@@ -53,4 +53,4 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 77 | 12 | 5 | 0 | 94 | 43 |
+| total | 78 | 12 | 5 | 0 | 95 | 44 |
