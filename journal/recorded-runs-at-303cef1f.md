@@ -1,7 +1,7 @@
 # Recorded runs with restores, joined calls, PgBouncer and credentials
 
 In 1.77 million calls at `303cef1f` and `a3099dc0`, no data was lost and no transaction was split. **One answer was wrong,** after a restore, and [record-14001](bugs/record-14001-a-twins-commit-was-called-lost.md) is now fixed.
-Two runs that overloaded MySQL missed the five seconds, and `keelwright lost` failed beside a loaded MySQL (record-14002).
+Two runs that overloaded MySQL missed the five seconds, and `keelwright lost` failed beside a loaded MySQL ([record-14002](bugs/record-14002-lost-fails-beside-a-loaded-mysql.md)).
 The recorder and the checker were written afresh, use only the public API, and are not in the repository.
 
 ## What ran

@@ -999,3 +999,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-16004](sql-16004-harmless-triggers-are-refused-through-a-pooler.md) | Some harmless triggers and routines are refused through a pooler | open |
 | [lang-11003](lang-11003-the-seals-header-had-no-upgrade-step.md) | The libraries' new header had no upgrade step | fixed |
 | [record-14001](record-14001-a-twins-commit-was-called-lost.md) | After a restore, a twin's new commit was called lost | fixed |
+| [record-14002](record-14002-lost-fails-beside-a-loaded-mysql.md) | `keelwright lost` can fail while its MySQL service is under load | open |
