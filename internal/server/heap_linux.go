@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/keelwright/keelwright/internal/knob"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,9 @@ const hugeHeap = 256 << 20
 // and fills the lowest free addresses first, so the advice outlasts the slice that it is given for. The slice is never
 // written, and takes no memory.
 func preferHugePages() {
+	if knob.Env("SMALL") != 0 {
+		return
+	}
 	_ = unix.Madvise(make([]byte, hugeHeap), unix.MADV_HUGEPAGE) // a kernel that has none is only slower
 	debug.FreeOSMemory()
 }
