@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knob"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/protocol"
 	machine "github.com/keelwright/keelwright/internal/protocol/client"
@@ -216,11 +217,11 @@ func pick(candidates []Candidate) Candidate {
 // coalescing, all clients choose the first that is fit for it, unless another is much nearer
 // and is coping. Once they have left that one it copes, so they stay away for as long as their choice coalesces.
 func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
-	if !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
+	if always == 0 && !slices.ContainsFunc(candidates, func(x Candidate) bool { return x.group() == g && x.coalescing.Load() }) {
 		return nil
 	}
 	i := slices.IndexFunc(candidates, func(x Candidate) bool {
-		return x.group() == g && x.sinceCommit.Load() < stalledAfter && !slices.ContainsFunc(candidates, x.lagsBehind)
+		return x.group() == g && x.sinceCommit.Load() < stalledAfter && (noLag > 0 || !slices.ContainsFunc(candidates, x.lagsBehind))
 	})
 	if i < 0 {
 		return nil
@@ -259,6 +260,11 @@ func pickRelay(candidates []Candidate, own protocol.AcceptorID, service string) 
 		return own
 	}
 	best, highest, name := sole.id(), uint64(0), uint64(crc32.ChecksumIEEE([]byte(service)))
+	if relayKnob == 2 {
+		return best
+	} else if relayKnob == 1 {
+		name = 0
+	}
 	for _, x := range candidates {
 		score := rand.NewPCG(name, uint64(x.id())).Uint64()
 		if x != *sole && x.group() == sole.group() && x.distance < sole.distance+nearer && score >= highest {
@@ -295,3 +301,6 @@ func (x Candidate) outclasses(other Candidate) bool {
 func severalGroups(candidates []Candidate) bool {
 	return len(candidates) > 1 && candidates[0].group() != candidates[len(candidates)-1].group()
 }
+
+var noLag, always = knob.Int("NOLAG", 0), knob.Int("ALWAYS", 0)
+var relayKnob = knob.Int("RELAY", 0)

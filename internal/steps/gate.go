@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knob"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -30,7 +31,7 @@ type Waiter struct {
 }
 
 // NewGate returns a gate with nobody inside.
-func NewGate() *Gate { return &Gate{line: flow.Line{Limit: flow.NewLimit(restingTries)}} }
+func NewGate() *Gate { return &Gate{line: flow.Line{Limit: flow.NewLimit(knob.Int("REST", restingTries))}} }
 
 // Enter admits a try, or returns its place in line, or with false refuses it.
 func (g *Gate) Enter(now protocol.Time) (w *Waiter, ok bool) {
@@ -41,6 +42,7 @@ func (g *Gate) Enter(now protocol.Time) (w *Waiter, ok bool) {
 	case g.line.Waiting.Len() == 0 && g.admit(now):
 		return nil, true
 	case g.line.Room(now) <= 0:
+		knob.Count("gate", 1)
 		return nil, false
 	}
 	w = &Waiter{Admitted: make(chan struct{}), MaxWait: maxWait, since: now}
@@ -64,6 +66,7 @@ func (g *Gate) GiveUp(now protocol.Time, w *Waiter) (admitted bool) {
 		return true
 	}
 	g.line.Waiting.Remove(w.place)
+	knob.Count("gate", 1)
 	g.line.Refused(now, now-w.since)
 	return false
 }
@@ -96,6 +99,7 @@ func (g *Gate) time(now, began protocol.Time, committed, late bool) {
 		g.usual.observe(now - began)
 		l.Answered(now, began, max(now-began, time.Duration(g.usual)))
 	} else if late && now-began >= flow.MaxQueueTime {
+		knob.Count("late", 1)
 		l.TimedOut(now, began)
 	}
 }

@@ -3,6 +3,7 @@ package steps
 import (
 	"time"
 
+	"github.com/keelwright/keelwright/internal/knob"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 )
@@ -47,6 +48,7 @@ func (p *pace) take(now protocol.Time) bool {
 func (p *pace) admitted() { p.gap = p.gap * 7 / 8 }
 
 func (p *pace) refused(now, sentAt protocol.Time) {
+	knob.Count("room", 1)
 	if p.refusedAt = now; sentAt >= p.slowedAt { // an earlier one says nothing of the present gap
 		p.gap, p.slowedAt = min(max(2*p.gap, (now-sentAt)/8, leastGap), mostGap), now
 	}

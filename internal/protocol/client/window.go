@@ -5,6 +5,7 @@ package client
 import (
 	"slices"
 
+	"github.com/keelwright/keelwright/internal/knob"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/flow"
 	"github.com/keelwright/keelwright/internal/protocol/flow/routing"
@@ -140,6 +141,7 @@ func (c *Client) enqueue(e *request) {
 }
 
 func (c *Client) shed(e *request) {
+	knob.Count("shed", 1)
 	if e.letInAt == 0 { // otherwise it spent its time elsewhere than in line
 		e.window.Refused(c.Now, c.Now-e.began)
 	}
