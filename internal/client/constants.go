@@ -87,4 +87,8 @@ const (
 	soleAllowance = 24 * time.Millisecond
 	// That must have lasted for soleGrace. Clients do not all move at once, and services pay for both meanwhile.
 	soleGrace = 400 * time.Millisecond
+	// If the other member is slow too, it must have lasted for longer than a sudden load takes to clear.
+	backlogGrace = 4 * time.Second
+	// After such a pause in an acceptor's commits, the next says more than all before it.
+	recentFor = 20 * time.Millisecond
 )

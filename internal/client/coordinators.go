@@ -136,9 +136,9 @@ type WaitStats struct {
 	waiting atomic.Int32
 	usual   atomic.Int64 // the wait for a commit, as a time.Duration; 0 before the first
 
-	latest     atomic.Int64 // the last such wait
-	observedAt atomic.Int64 // when that ended, since processStart
-	quickAt    atomic.Int64 // when usual was last within soleAllowance
+	recent     atomic.Int64 // the same, but it starts afresh after each pause
+	observedAt atomic.Int64 // when the last such wait ended, since processStart
+	quickAt    atomic.Int64 // when usual was last within soleAllowance, or else when the first wait ended
 
 	coalescing  atomic.Bool  // it batches its messages to services, whose machines are short of CPU
 	gathers     atomic.Bool  // it is our sole coordinator although it is far away
@@ -174,9 +174,12 @@ func (r *WaitStats) end(began time.Duration, committed bool) {
 // observe notes a wait that has just ended. A lost update does no harm.
 func (r *WaitStats) observe(wait time.Duration) {
 	now, usual := time.Since(processStart), flow.FollowQuickest(time.Duration(r.usual.Load()), wait)
-	r.latest.Store(int64(wait))
-	r.observedAt.Store(int64(now))
-	if r.usual.Store(int64(usual)); usual <= soleAllowance {
+	pause := now - time.Duration(r.observedAt.Swap(int64(now)))
+	if pause < recentFor {
+		wait = flow.FollowQuickest(time.Duration(r.recent.Load()), wait)
+	}
+	r.recent.Store(int64(wait))
+	if first := r.usual.Swap(int64(usual)) == 0; first || usual <= soleAllowance {
 		r.quickAt.Store(int64(now))
 	}
 }
@@ -188,7 +191,7 @@ var processStart = time.Now()
 func pick(candidates []Candidate) Candidate {
 	best := candidates[rand.IntN(len(candidates))]
 	if rand.IntN(explorerEvery) == 0 {
-		return best
+		return explore(candidates, best)
 	}
 	a := best.group()
 	b := pickAny(candidates, a).group()
@@ -210,6 +213,20 @@ func pick(candidates []Candidate) Candidate {
 		}
 	}
 	return best
+}
+
+// explore returns the acceptor to try, given one drawn at random. A member that the sole coordinator has replaced comes first,
+// since services pay for both until the last client has found that it has recovered.
+func explore(candidates []Candidate, drawn Candidate) Candidate {
+	sole := soleCoordinator(candidates, drawn.group())
+	if sole == nil {
+		return drawn
+	}
+	first := slices.IndexFunc(candidates, func(x Candidate) bool { return x.group() == drawn.group() })
+	if passedOver := candidates[first:slices.Index(candidates, *sole)]; len(passedOver) > 0 && rand.IntN(4) > 0 {
+		return passedOver[rand.IntN(len(passedOver))]
+	}
+	return drawn
 }
 
 // soleCoordinator returns the member that should coordinate all of a group's transactions, if there is
@@ -241,14 +258,21 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 // lagsBehind reports whether even the quickest commits at an acceptor are slower than at another of its group, by
 // more than being the one that is busy and coalescing would explain. The other must have been tried well after this
 // one became slow, since a crowded machine or a moment's stall slows them all.
+//
+// If the other is slow too, there is probably a backlog. The busy member always looks worse then, and to leave it would
+// add to the backlog. journal/sudden-loads.md has the traces.
 func (x Candidate) lagsBehind(other Candidate) bool {
-	return x.group() == other.group() && time.Duration(other.observedAt.Load()-x.quickAt.Load()) > soleGrace &&
-		x.slowerThan(2*time.Duration(other.latest.Load())+soleAllowance)
+	theirs, grace, times := time.Duration(other.recent.Load()), soleGrace, time.Duration(2)
+	if theirs > soleAllowance+farRoundTrips*max(x.distance, other.distance) {
+		grace, times = backlogGrace, 4
+	}
+	return x.group() == other.group() && time.Duration(other.observedAt.Load()-x.quickAt.Load()) > grace &&
+		x.slowerThan(times*theirs+soleAllowance)
 }
 
-// slowerThan goes by the latest commit too, since there are few at an acceptor that we have left.
+// slowerThan goes by the recent commits too, since there are few at an acceptor that we have left.
 func (x Candidate) slowerThan(wait time.Duration) bool {
-	return time.Duration(min(x.usual.Load(), x.latest.Load())) > wait
+	return time.Duration(min(x.usual.Load(), x.recent.Load())) > wait
 }
 
 // pickRelay returns the acceptor for one service's steps. That is the try's own, unless its group has a sole coordinator, which
