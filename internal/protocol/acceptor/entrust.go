@@ -84,39 +84,33 @@ func (bd *binder) onEntrusted(from *session, m protocol.Entrusted) {
 
 // inherit leaves out what we list already. Members whose lists are overdue send them to each other again in every session.
 func (bd *binder) inherit(records []protocol.Request) {
-	var listed map[protocol.ID]bool
-	for i, record := range records {
-		if i == 0 || record.Service != records[i-1].Service {
-			listed = map[protocol.ID]bool{}
-			for id := range bd.commitsOf(record.Service).All() {
-				listed[id] = true
-			}
+	for _, record := range records {
+		mayBeNews := func(id protocol.ID) bool { return !bd.knowsInEpoch(protocol.Part{ID: id, Service: record.Service}) }
+		news := identity.CommitsIn(record).Select(0, mayBeNews).Without(&bd.commitsOf(record.Service).Commits)
+		for id := range news.All() {
+			bd.notePassedOn(protocol.Part{ID: id, Service: record.Service})
 		}
-		isNews := func(id protocol.ID) (news bool) {
-			news, listed[id] = !listed[id] && bd.notePassedOn(protocol.Part{ID: id, Service: record.Service}), true
-			return news
-		}
-		for _, news := range identity.CommitsIn(record).Select(0, isNews).Records(record.Service) {
-			bd.writeCommits(news)
+		for _, some := range news.Records(record.Service) {
+			bd.writeCommits(some)
 			bd.commitsOf(record.Service).Inherited = bd.log.written
 		}
 	}
 }
 
-// notePassedOn reports whether a commit is news, as far as an open epoch shows. Otherwise each round of a closing would
+// knowsInEpoch reports whether an open epoch shows that a commit is no news. Otherwise each round of a closing would
 // multiply the lists.
-func (bd *binder) notePassedOn(part protocol.Part) bool {
+func (bd *binder) knowsInEpoch(part protocol.Part) bool {
 	e := bd.underWay.ledger.epoch(part.ID.Epoch)
-	switch {
-	case e == nil:
-		return true
-	case e.HasAcceptedCommit(part.ID.Digest) || e.passedOn[part]:
-		return false
-	case e.passedOn == nil:
-		e.passedOn = map[protocol.Part]bool{}
+	return e != nil && (e.HasAcceptedCommit(part.ID.Digest) || e.passedOn[part])
+}
+
+func (bd *binder) notePassedOn(part protocol.Part) {
+	if e := bd.underWay.ledger.epoch(part.ID.Epoch); e != nil {
+		if e.passedOn == nil {
+			e.passedOn = map[protocol.Part]bool{}
+		}
+		e.passedOn[part] = true
 	}
-	e.passedOn[part] = true
-	return true
 }
 
 // bequeath gives the whole record to a member of our successor, or to one of our own with a new disk, and reports whether
@@ -153,13 +147,10 @@ func (bd *binder) records(position uint64, wanted func(protocol.ID) bool) (recor
 // passOn gives some members the commits of an epoch that no mark covers, and returns those that have yet to save them.
 // They may be sent neither our report nor our list. A service that is at work has none, since its marks have long covered them.
 func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Members) {
-	if to == 1<<bd.cfg.Self {
+	if to == 1<<bd.cfg.Self || !bd.listsAnyOf(e) {
 		return 0
 	}
-	records := bd.records(e.listedUpTo, func(id protocol.ID) bool { return id.Epoch == e.name })
-	if len(records) == 0 {
-		return 0
-	}
+	var records []protocol.Request // to gather them reads every list, and a closer asks again until they are saved
 	if e.entrusted == nil {
 		e.entrusted = make([]entrusted, bd.cfg.Size)
 	}
@@ -169,6 +160,9 @@ func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Member
 			continue
 		}
 		if m.introduced && (sent.to != m.session || sent.position < e.listedUpTo) {
+			if records == nil {
+				records = bd.records(e.listedUpTo, func(id protocol.ID) bool { return id.Epoch == e.name })
+			}
 			bd.entrustRecords(m.session, records, protocol.Entrust{})
 			*sent = entrusted{m.session, e.listedUpTo, m.session.piecesSaved + uint64(len(m.session.pieces))}
 		}
@@ -177,6 +171,14 @@ func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Member
 		}
 	}
 	return awaited
+}
+
+// listsAnyOf reports whether [binder.records] has any commit of an epoch.
+func (bd *binder) listsAnyOf(e *epoch) bool {
+	return slices.ContainsFunc(bd.listedUpTo(e.listedUpTo), func(name string) bool {
+		_, bound := bd.bindings[name]
+		return bound && bd.commits[name].HasAnyOf(e.name, e.listedUpTo)
+	})
 }
 
 // reviewList runs once a second. A list is bounded by refusing the service more work, and never by forgetting.

@@ -3,6 +3,7 @@ package identity
 import (
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -206,23 +207,64 @@ func CommitsIn(record protocol.Request) *Commits {
 // Select returns those up to a position that are wanted.
 func (c *Commits) Select(position uint64, wanted func(protocol.ID) bool) *Commits {
 	some := new(Commits)
-	for _, e := range c.entries {
-		if e.position > position {
-			break
-		}
-		if wanted(e.id) {
-			some.entries = append(some.entries, e)
+	for i := range c.upTo(position) {
+		if e := &c.entries[i]; wanted(e.id) {
+			some.entries = append(some.entries, *e)
 		}
 	}
 	return some
+}
+
+// upTo counts the entries up to a position.
+func (c *Commits) upTo(position uint64) int {
+	return sort.Search(len(c.entries), func(i int) bool { return c.entries[i].position > position })
+}
+
+// HasAnyOf reports whether one up to a position is in an epoch.
+func (c *Commits) HasAnyOf(epoch protocol.Epoch, position uint64) bool {
+	for i := c.upTo(position) - 1; i >= 0; i-- { // a caller's position is that of the epoch's last commit
+		if c.entries[i].id.Epoch == epoch {
+			return true
+		}
+	}
+	return false
+}
+
+// Without returns those that another list lacks, each once. The other may be far longer.
+func (c *Commits) Without(other *Commits) *Commits {
+	if len(c.entries) == 0 {
+		return c
+	}
+	lacked, epochs := make(map[protocol.ID]bool, len(c.entries)), map[protocol.Epoch]bool{}
+	for id := range c.All() {
+		lacked[id], epochs[id.Epoch] = true, true
+	}
+	wanted := false
+	for i := range other.entries {
+		id := &other.entries[i].id
+		if i == 0 || id.Epoch != other.entries[i-1].id.Epoch {
+			wanted = epochs[id.Epoch]
+		}
+		if wanted {
+			delete(lacked, *id)
+		}
+	}
+	return c.Select(c.Latest(), func(id protocol.ID) (first bool) {
+		first, lacked[id] = lacked[id], false
+		return first
+	})
 }
 
 // Records returns them all, for another acceptor.
 func (c *Commits) Records(service string) (records []protocol.Request) {
 	for _, by := range []string{"", shownBy} {
 		var ids []byte
-		for _, e := range c.entries {
-			if id := e.id.Bytes(); e.shown() == (by == shownBy) {
+		for i := range c.entries {
+			if e := &c.entries[i]; e.shown() == (by == shownBy) {
+				if ids == nil {
+					ids = make([]byte, 0, (len(c.entries)-i)*protocol.IDBytes)
+				}
+				id := e.id.Bytes()
 				ids = append(ids, id[:]...)
 			}
 		}
