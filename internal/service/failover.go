@@ -23,6 +23,9 @@ type failovers struct {
 	awaits   atomic.Pointer[api.UncheckedError] // likewise, or nil
 }
 
+// ownsData reports whether the store has called [OwnData], and no wrapper has withdrawn that.
+func (f *failovers) ownsData() bool { return f.counted.Load() && f.count.Load() == nil }
+
 type failoversKey struct{}
 
 // CountFailovers is described at the root package's.

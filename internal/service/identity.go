@@ -78,7 +78,7 @@ func (p *Participant) claim() error {
 		p.verdicts.ServedBy(p.host.Services, &p.recorder)
 	}
 	p.runner.Turn(func(time.Duration) {
-		if f := &p.failovers; f.counted.Load() && f.count.Load() == nil {
+		if f := &p.failovers; f.ownsData() {
 			p.machine.OwnsItsData()
 		} else if f.counted.Load() {
 			p.machine.CountsFailovers()

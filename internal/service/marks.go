@@ -149,7 +149,9 @@ func (p *Participant) raise(ctx context.Context, floors ...protocol.Epoch) error
 // lacks asks n questions of the store, a few at a time.
 func (p *Participant) lacks(n int, ask func(int) (has bool, err error)) ([]bool, error) {
 	width := lookWidth
-	if p.failovers.counted.Load() {
+	if p.failovers.ownsData() {
+		width = 1 // such a store answers from memory, for less than a goroutine costs
+	} else if p.failovers.counted.Load() {
 		width = maxLookWidth
 	}
 	lacks, errs := make([]bool, n), make([]error, min(width, n))
