@@ -1,8 +1,13 @@
 package transport
 
-import "github.com/keelwright/keelwright/internal/knob"
+import (
+	"time"
+
+	"github.com/keelwright/keelwright/internal/knob"
+)
 
 var (
+	decay            = time.Duration(knob.Int("DEC", 32))
 	minTurnGap       = knob.Micros("GAP", 60)
 	crowdedPromptGap = knob.Micros("PROMPT", 400)
 	minPiggybackWait = knob.Micros("PIG", 100)
