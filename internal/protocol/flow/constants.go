@@ -74,7 +74,7 @@ const (
 	leastWhenLate = 128
 
 	// The limits at rest, which are the largest bursts that are let in while answers have been prompt.
-	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 1024, 4096
+	RestingPerService, RestingPerCoordinator, RestingPerClient = 512, 4096, 4096
 
 	// RestingPerHost is the same for all the services of one credential. One that is stuck leaves half of it to the others.
 	RestingPerHost = 2 * RestingPerService
