@@ -90,5 +90,7 @@ const (
 	// If the other member is slow too, it must have lasted for longer than a sudden load takes to clear.
 	backlogGrace = 4 * time.Second
 	// After such a pause in an acceptor's commits, the next says more than all before it.
-	recentFor = 20 * time.Millisecond
+	recentFor = 100 * time.Millisecond
+	// An idle member of a crowded machine is quick now and then, so it is judged by its worst in this time.
+	worstFor = 2 * time.Second
 )

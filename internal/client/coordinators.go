@@ -139,6 +139,8 @@ type WaitStats struct {
 	recent     atomic.Int64 // the same, but it starts afresh after each pause
 	observedAt atomic.Int64 // when the last such wait ended, since processStart
 	quickAt    atomic.Int64 // when usual was last within soleAllowance, or else when the first wait ended
+	worst      atomic.Int64 // the highest value of recent, for up to worstFor
+	worstAt    atomic.Int64
 
 	coalescing  atomic.Bool  // it batches its messages to services, whose machines are short of CPU
 	gathers     atomic.Bool  // it is our sole coordinator although it is far away
@@ -178,7 +180,10 @@ func (r *WaitStats) observe(wait time.Duration) {
 	if pause < recentFor {
 		wait = flow.FollowQuickest(time.Duration(r.recent.Load()), wait)
 	}
-	r.recent.Store(int64(wait))
+	if r.recent.Store(int64(wait)); int64(wait) >= r.worst.Load() || now-time.Duration(r.worstAt.Load()) > worstFor {
+		r.worst.Store(int64(wait))
+		r.worstAt.Store(int64(now))
+	}
 	if first := r.usual.Swap(int64(usual)) == 0; first || usual <= soleAllowance {
 		r.quickAt.Store(int64(now))
 	}
@@ -259,10 +264,10 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 // more than being the one that is busy and coalescing would explain. The other must have been tried well after this
 // one became slow, since a crowded machine or a moment's stall slows them all.
 //
-// If the other is slow too, there is probably a backlog. The busy member always looks worse then, and to leave it would
+// If the other has lately been slow too, there is probably a backlog. The busy member always looks worse then, and to leave it would
 // add to the backlog. journal/sudden-loads.md has the traces.
 func (x Candidate) lagsBehind(other Candidate) bool {
-	theirs, grace, times := time.Duration(other.recent.Load()), soleGrace, time.Duration(2)
+	theirs, grace, times := time.Duration(other.worst.Load()), soleGrace, time.Duration(2)
 	if theirs > soleAllowance+farRoundTrips*max(x.distance, other.distance) {
 		grace, times = backlogGrace, 4
 	}
