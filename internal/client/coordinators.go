@@ -268,6 +268,9 @@ func soleCoordinator(candidates []Candidate, g protocol.GroupID) *Candidate {
 // add to the backlog. journal/sudden-loads.md has the traces.
 func (x Candidate) lagsBehind(other Candidate) bool {
 	theirs, grace, times := time.Duration(other.worst.Load()), soleGrace, time.Duration(2)
+	if noWorst > 0 {
+		theirs = time.Duration(other.recent.Load())
+	}
 	if theirs > soleAllowance+farRoundTrips*max(x.distance, other.distance) {
 		grace, times = backlogGrace, 4
 	}
@@ -332,4 +335,5 @@ func severalGroups(candidates []Candidate) bool {
 }
 
 var noLag, always = knob.Int("NOLAG", 0), knob.Int("ALWAYS", 0)
+var noWorst = knob.Int("NOWORST", 0)
 var relayKnob = knob.Int("RELAY", 0)
