@@ -964,6 +964,32 @@ They wait in the listen queue, before the library sees them. It held up to 206 c
 **The inspector** asked again for the results of 12 bookings at a time. In `crowd-steps` it had got through 17,858, at 0.07 s each, when its two minutes ended. A repeated key takes about seven times as long as a lookup, as it did at 3970b333.
 It now asks for 32 at a time in a crowd, and for 12 elsewhere as before. No call, rule or limit has changed. In the repeat it ended in time, but had fewer bookings: no fifth sole coordinator had shown within 30 s, on cores that were never idle. So `crowd-steps` has not passed.
 
+### The audit at 9192646d
+
+137 of 270 scenarios ran to a verdict. 125 passed, of which 59 counted waits under known bugs, and 12 failed. **No answer was wrong, and no part was lost.** Nothing was repeated.
+
+They ran with fresh seeds, nine at a time on 26 cores, of which the host took about 8%. For the first ten minutes the simulator competed for those cores at full weight, by mistake. Of the 46 scenarios that ended in that time, 10 failed. Of the 91 that ended later, 2 did.
+A process *queues* when its threads wait for a processor, and the figures are seconds in each second. The record names only the process that queued most. An acceptor or a service has two threads for Go code, so 2 means that both had a queue all the time.
+
+| failed, with seeds | violations | why |
+| --- | --- | --- |
+| `sql-schema` (1022952002) | 3 `locks-freed`, 12 `result-in-time` | **New, and untraced:** [sql-17001](bugs/sql-17001-a-dead-replicas-aborts-waited-for-maintenance.md). A dead replica's aborts kept locks for up to 9.6 s during maintenance. |
+| `forgotten-aborts-4` (3470734538), `forgotten-aborts-6` (2528494354) | 140 and 112 `answered` or `locks-freed` | [open-24](bugs/open-24-a-noticed-old-disk-loses-its-vote.md), as before. These are in a series from before a disk was lost. The longest lock took 16 s, since the script cut off two more acceptors 2 s after the others' return. |
+| the same two | 4 and 27 `answered` | Answers in new series took up to 6.4 s, beside the backlog from an old disk. For 18 of them, the acceptor that had opened the series queued by 1.7 to 2 in about half of those seconds. **The other 13 are untraced,** since other processes queued more. |
+| `old-and-empty-6` (1489290784) | 14 `answered`, 2 `locks-freed`, 221 `stalls-cost-time` | Starved. Two acceptors returned to four of which two had bad disks, and the last lock was freed 5.2 s later. An acceptor queued by 1.7 to 2.1 in each of those seconds. The worst had opened the series of ten late lookups. |
+| `vandal-5` (4013288553), `steps-last-commits-lost-6` (2530961484), `reserve-schema` (3173568957) | 297, 14 and 2 `stalls-cost-time` | Starved. Clients refused work as busy once commits took up to a second or two. An acceptor, or in some seconds a service or a client, queued by 1.6 to 2.4 meanwhile. |
+| `mariadb-shards-kills` (1400460120) | 87 `stalls-cost-time` | [check-51](bugs/check-51-a-slow-server-costs-transactions.md). The busy service's server queued by 5 to 12 in those seconds. |
+| `sql-unplugged` (2233198218) | 4 `locks-freed`, 1 `answered`, 16 `fair-refusal` | Starved. Locks took up to 6.4 s after a replica was unplugged, while MariaDB queued by 5 to 12, and ordinary commits took up to a second. The refusals called that service unreachable for 0.7 s, which is **untraced**. |
+| `mysql-failover` (218131554) | 915 `stalls-cost-time`, 722 `fair-refusal`, 92 `waits-a-second`, 1 `commits-again` | [sql-5901](bugs/sql-5901-a-standby-with-slow-syncs.md). Nothing committed from the start of the load until after the failover. Within 4 s the standby had confirmed only 32 KB of the primary's 104, and the primary's wait for it timed out three times before the failover. The standby's syncs were not timed. |
+| `groups-cancel` (3151133592) | 2 `no-needless-wait` | [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md), for which this scenario has no mark. An acceptor and a service that had voted were cut off 67 ms apart, and another service voted at the deadline. The commit came 60 ms after the mending. |
+| `steps-last-commits-lost` (2742904402) | 1 `keeps-running` | Starved. The inspector had looked up every id, and was still fetching results when its two minutes ended. It had fetched 10,783, twelve at a time, and queued most of all processes in 88 samples of 99. So **its check of `Await` did not run.** |
+
+These 133 have no verdict on this commit.
+
+- 2 did not run at a8d63392 either: `clocks`, `steps-clocks`.
+- 15 failed there: `libraries-applications`, `libraries-one-python-process`, `libraries-agents`, `libraries-databases`, `libraries-chaos`, `libraries-heedless`, `libraries-bad-disk-and-blackout`, `libraries-one-python-databases`, `libraries-one-python-bad-disk-and-blackout`, `crowd`, `crowd-5`, `crowd-sockets`, `crowd-sockets-steps-6`, `crowd-sockets-slow`, `crowd-steps`.
+- 116 passed there: `libraries-one-python-agents`, `libraries-one-python-chaos`, `second-thread`, `chaos-and-bad-disks-4`, `chaos-and-bad-disks-6`, `resumed-4`, `resumed-6`, `replaced-4`, `replaced-6`, `restored-store-6`, `three-to-six`, `zone-restarts-6`, `long-absence-6`, `unsent-6`, `far-zone-lost-6`, `sql-zone-lost-6`, `mysql-replicas`, `mysql-crashes`, `mysql-steps-chaos`, `mysql-joined-halfway`, `mysql-joined-locks`, `mysql-hung`, `mysql-unsafe-servers`, `slow-coordinator`, `sql-slow-replica`, `hot-row`, `sql-hot-row`, `mysql-joined-hot-row`, `sockets-restarts`, `sockets-steps-chaos`, `sockets-rotation`, `sockets-vandal`, `moving-disk`, `moving-disk-5`, `sql-moving-disk`, `agent-moving-disk`, `long-absence`, `long-absence-5`, `sql-long-absence`, `agent-long-absence`, `flipped-bit`, `flipped-bit-5`, `sql-flipped-bit`, `agent-flipped-bit`, `bad-disk-and-blackout`, `bad-disk-and-blackout-5`, `sql-bad-disk-and-blackout`, `agent-bad-disk-and-blackout`, `forgotten-aborts-5`, `sql-forgotten-aborts`, `agent-forgotten-aborts`, `unsent`, `unsent-5`, `sql-unsent`, `agent-unsent`, `resubmission`, `resubmission-5`, `sql-resubmission`, `agent-resubmission`, `vandal`, `sql-vandal`, `agent-vandal`, `upgrade-and-back`, `upgrade-5`, `upgrade-6`, `upgrade`, `sql-upgrade`, `reserve-upgrade`, `agent-upgrade`, `steps-clients`, `steps-chaos`, `steps-restarts`, `steps-minority`, `steps-bad-disk-and-blackout`, `sql-steps-clients`, `sql-steps-chaos`, `sql-steps-restarts`, `steps-retention`, `sql-steps-retention`, `steps-snooped`, `sql-steps-snooped`, `slow-service`, `minority-and-service`, `queued-clients`, `queued-bad-disk-and-blackout`, `joined-clients`, `joined-restarts`, `reserve-bad-disk-and-blackout`, `two-bad-disks-5`, `two-bad-disks-and-blackout-5`, `next-bad-disk`, `replaced`, `far-chaos`, `far-majority`, `far-restarts`, `far-minority-5`, `far-bad-disk-and-blackout`, `far-forgotten-aborts`, `far-two-bad-disks-and-blackout-5`, `far-steps-chaos`, `stalls`, `stalls-in-overload`, `overload`, `restored-store`, `restored-store-5`, `far-restored-store`, `sql-restored-store`, `emptied-store`, `emptied-store-5`, `restored-past-retention`, `restored-store-in-calm`, `sql-restored-store-in-calm`, `doubled-store`, `restored-store-and-groups`, `doubled-store-and-groups`, `copied-store`.
+
 ## Changes to the checkers
 
 Before the run at fa0fb13f, the audit was ported to [the operator's word](store-identity.md) and [the wait after a majority's restart](silence-is-not-an-abort.md). [The list of promises](../verify/audit/promises.md#what-is-excused) says what those excuse.

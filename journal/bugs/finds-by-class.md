@@ -34,12 +34,12 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | wrong | 465 | 3 | 16 | 1 | 485 |
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 123 | 28 | 1 | 0 | 152 |
-| late | 44 | 25 | 3 | 0 | 72 |
+| late | 44 | 26 | 3 | 0 | 73 |
 | failure | 127 | 28 | 1 | 3 | 159 |
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 878 | 90 | 23 | 4 | 995 |
+| total | 878 | 91 | 23 | 4 | 996 |
 
 ## Filed since `3970b333`
 
@@ -48,9 +48,9 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | wrong | 28 | 1 | 5 | 0 | 34 | 17 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 13 | 4 | 0 | 0 | 17 | 9 |
-| late | 4 | 2 | 0 | 0 | 6 | 1 |
+| late | 4 | 3 | 0 | 0 | 7 | 1 |
 | failure | 14 | 5 | 0 | 0 | 19 | 11 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 78 | 13 | 5 | 0 | 96 | 45 |
+| total | 78 | 14 | 5 | 0 | 97 | 45 |
