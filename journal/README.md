@@ -168,8 +168,9 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [home-groups](home-groups.md): A store posts its counts to one group, so that little grows with processes times acceptors.
 - [coordinators-in-a-crowd](coordinators-in-a-crowd.md): Where refused work goes, and when a restarted acceptor takes new work.
 - [runs-at-126a4212](runs-at-126a4212.md): Every run behind the results of that commit, beside `28b0bb78`, and what got worse.
-- [runs-at-35083f81](runs-at-35083f81.md): Every run behind the other loads and the table of stores, and the collapse of `fleet`.
-- [runs-at-b633fa1b](runs-at-b633fa1b.md): Every run behind the current figures for the main job and the scenarios.
+- [runs-at-35083f81](runs-at-35083f81.md): Every run of the other loads and the stores at that commit, and the collapse of `fleet`.
+- [runs-at-b633fa1b](runs-at-b633fa1b.md): Every run of the main job and the scenarios at that commit, beside `28b0bb78`.
+- [runs-at-303cef1f](runs-at-303cef1f.md): Every run behind the current results, beside 0.1.0, the first working version and DTM.
 - [gathering](gathering.md): One coordinator batches its messages to the services.
 - [several-cores](several-cores.md): An acceptor uses several cores.
 - [swamped](swamped.md): Where a large fleet is short of CPU, its timers slow down, since they were most of the work.

@@ -119,7 +119,7 @@ This has [runs](runs.md), [cheaper wake-ups](a-wake-ups-cost.md) and [home group
 The machine was 25% idle. The slowest 1% had 5.5 parts, and half of them began in 14 of 1,250 spells. [Those spells](stalls.md) follow the coordinator's state machine.
 
 **Most of that gain is the host's.** On one as quiet, `6240f1a8` had 12.8 and 13.6 ms in runs of 6 s, beside 13.1 and 13.8 for a build with most of these changes. The CPU fell by about 3%.
-We then ran the whole 40 s nine times, in turn with `3970b333`, and never had a quiet host for the new build. [The results](../docs/results.md#the-main-job) have each run. One had a p99 of 35 ms with only 1.6% taken, in a few long spells that we did not trace.
+We then ran the whole 40 s nine times, in turn with `3970b333`, and never had a quiet host for the new build. `git show 303cef1f:docs/results.md` has each run. One had a p99 of 35 ms with only 1.6% taken, in a few long spells that we did not trace.
 
 Six acceptors ran in turn with `6240f1a8`, for 12 s. The seconds are those for which the machine's 32 cores waited for the host, in about 20 s.
 
@@ -132,3 +132,24 @@ Both bad runs were bad only in their first three seconds. The load starts at its
 
 **What stands in the way.** A service's batch costs about 190 µs before its first part, spread evenly over 3,100 lines of cold code, and there are 1.7 for each booking. To wake it costs the coordinator 15 more.
 That keeps the machine three quarters busy, where [7% more of it costs 10 ms](stalls.md#what-did-not-help). No design that we have tried removes more than 5% of a batch.
+
+## At `303cef1f`
+
+The whole 40 s ran in turn with `3970b333`, and [every run is listed](runs-at-303cef1f.md#the-main-job). The host took 0.1% of the first, which had a p99 of 11.6 ms. That is **2.3 times the limit.** These figures are of that run.
+
+| phase, ms | half are done | 90% | 99% | the last | a typical booking | the slowest 1% |
+| --- | --: | --: | --: | --: | --: | --: |
+| from the submit to the first service's lock | 1.9 | 3.4 | 4.7 | 29.4 | 2.1 | 3.5 |
+| from there to the lock of the last to vote | 2.4 | 3.3 | 4.4 | 36.8 | 2.3 | 3.9 |
+| its sync and vote | 0.5 | 0.8 | 1.6 | 24.2 | 0.5 | 1.0 |
+| from its vote to the answer | 2.6 | 3.4 | 4.8 | 23.0 | 2.6 | 4.8 |
+| **in all** | **7.4** | **8.9** | **11.2** | **42.8** | **7.4** | **13.2** |
+
+| for each booking | computing, µs | in the kernel, µs | waiting for a core, µs | syncs |
+| --- | --: | --: | --: | --: |
+| 400 services | 257 | 174 | 449 | 1.70 |
+| the coordinator | 86 | 86 | 37 | 0.08 |
+| two followers | 27 | 22 | 30 | 0.14 |
+| eight clients | 82 | 60 | 128 | 0 |
+
+The machine was 25% idle. The slowest 1% had 5.5 parts, and half of them began in 22 of 2,000 spells. **Nothing has moved since `fa09dc3f`,** and the same things stand in the way.
