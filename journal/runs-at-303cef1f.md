@@ -26,6 +26,21 @@ A run lasted 40 s, and a warm-up 4. The seed was 700 plus the round.
 
 The acceptors took 181, 153, 172 and 180 µs a booking in the old build, and 222, 209, 204 and 215 in the new.
 
+Only one run of the new build had a quiet host, so we ran three more pairs on another machine. That gave one more, and so we do not have the three that the target asks for.
+
+| load | round | build | failed | offered | p50 | p99 | CPU, µs | packets | worst second | gap | settling | memory, MB | violations | stolen, % | failures |
+| --- | --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| `harborline` | warm-up | old | 7,808 | 120,039 | 144 | ∞ | 760 | 5.5 | ∞ | 42 | 1,661 | 309 | 0 | 13.2 | 7,808 refused |
+| `harborline` | warm-up | new | 0 | 120,039 | 24.4 | 216.7 | 674 | 6.4 | 266.9 | 10 | 537 | 292 | 0 | 19.7 |  |
+| `harborline` | 5 | old | 0 | 1,199,323 | 24.6 | 220.5 | 710 | 6.5 | 559.6 | 20 | 1,326 | 435 | 0 | 17.6 |  |
+| `harborline` | 5 | new | 0 | 1,199,323 | 10.3 | 22.3 | 772 | 9.2 | 35.4 | 7 | 287 | 461 | 0 | 6.8 |  |
+| `harborline` | 6 | old | 0 | 1,199,201 | 12.6 | 25.4 | 786 | 8.4 | 31.3 | 6 | 227 | 402 | 0 | 3.2 |  |
+| `harborline` | 6 | new | 0 | 1,199,201 | 8.1 | 13.6 | 801 | 10.1 | 19.9 | 7 | 189 | 452 | 0 | 0.5 |  |
+| `harborline` | 7 | old | 0 | 1,200,073 | 12.4 | 24.1 | 794 | 8.5 | 34 | 6 | 229 | 404 | 0 | 3.2 |  |
+| `harborline` | 7 | new | 0 | 1,200,073 | 8.8 | 16 | 804 | 9.8 | 19.8 | 6 | 237 | 448 | 0 | 1.4 |  |
+
+Here the acceptors took 158, 178 and 179 µs in the old build, and 208, 220 and 217 in the new.
+
 ## Other loads
 
 A run lasted 8 s, but `peak-100k` and `peak-150k` only 5, and a warm-up 3. The seed was 710 plus the round. A build's turn ran all the loads.
@@ -176,7 +191,8 @@ A share is of the nearest floor above it. The floors ran first, and the host gre
 
 ## Scenarios at their full length
 
-Each ran once, with its own seed. The first five ran between the rounds of the first working version, on that machine.
+Each ran once, with its own seed. The first five ran between the rounds of the first working version, on that machine, and the others between the main job's last three.
+The six from `spare-takes-a-seat` to `postgres` have low rates, and ran four at a time, so their times include each other's load.
 
 | load | round | build | failed | offered | p50 | p99 | CPU, µs | packets | worst second | gap | settling | memory, MB | violations | stolen, % | failures |
 | --- | --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --- |
@@ -185,8 +201,41 @@ Each ran once, with its own seed. The first five ran between the rounds of the f
 | `fleet` | 1 | new | 392,181 | 1,499,111 | 431.6 | ∞ | 866 | 10.6 | ∞ | 5,631 | 9,122 | 936 | 28,761 | 0 | 388,652 refused, 1,749 timeout, 1,780 unknown |
 | `slow-participant` | 1 | new | 131,182 | 899,842 | 6.7 | ∞ | 717 | 13.4 | ∞ | 10 | 2,115 | 370 | 0 | 0.2 | 131,176 refused, 6 conflict |
 | `overload` | 1 | new | 1,731,653 | 3,058,574 | ∞ | ∞ | 221 | 3.6 | ∞ | 12 | 1,520 | 737 | 0 | 0.1 | 1,731,653 refused |
+| `blackout` | 1 | new | 302,192 | 1,389,565 | 9.4 | ∞ | 608 | 8.8 | ∞ | 10,066 | 914 | 403 | 0 | 1.4 | 300,575 refused, 1,617 unknown |
+| `zone-dies` | 1 | new | 996,842 | 1,948,092 | ∞ | ∞ | 875 | 14.1 | ∞ | 17 | 927 | 418 | 0 | 0.6 | 996,718 refused, 124 unknown |
+| `databases-fail` | 1 | new | 540,085 | 899,220 | ∞ | ∞ | 798 | 4.3 | ∞ | 6,555 | 4,074 | 765 | 0 | 3.4 | 530,267 refused, 9,818 timeout |
+| `reshard` | 1 | new | 17,452 | 750,717 | 9.6 | ∞ | 1,602 | 17.5 | ∞ | 5 | 765 | 349 | 0 | 5.1 | 16,779 refused, 656 conflict, 17 unknown |
+| `spare-takes-a-seat` | 1 | new | 0 | 299,806 | 3.2 | 18.7 | 2,237 | 41.2 | 108.6 | 27 | 356 | 222 | 0 | 0.5 |  |
+| `away-and-a-service-dies` | 1 | new | 4,622 | 21,945 | 3.9 | ∞ | 2,029 | 22.6 | ∞ | 21 | 224 | 139 | 0 | 0.8 | 4,622 refused |
+| `two-disks` | 1 | new | 4,414 | 13,908 | 4.9 | ∞ | 3,358 | 29 | ∞ | 1,143 | 265 | 166 | 0 | 0.4 | 4,414 refused |
+| `old-disk-then-long-outage` | 1 | new | 8,272 | 83,904 | 8.9 | ∞ | 2,242 | 29.3 | ∞ | 2,390 | 746 | 210 | 0 | 0.7 | 8,272 refused |
+| `zone-loses-writes` | 1 | new | 0 | 16,121 | 2.8 | 83.8 | 3,848 | 44.1 | 1409.8 | 244 | 112 | 232 | 0 | 0.2 |  |
+| `postgres` | 1 | new | 3,503 | 19,784 | 12.2 | ∞ | 13,353 | 57.1 | ∞ | 6,018 | 774 | 270 | 0 | 0.7 | 3,357 refused, 119 timeout, 27 unknown |
+| `blackout-old` | 1 | new | 226 | 551,134 | 8.7 | 50.7 | 725 | 10.5 | 188.8 | 3,616 | 280 | 468 | 0 | 2.3 | 226 unknown |
+| `two-disks-of-five` | 1 | new | 290 | 642,610 | 11 | 169 | 826 | 13.6 | 493.8 | 2,678 | 543 | 373 | 0 | 0.9 | 290 unknown |
+| `rolling-restart` | 1 | new | 0 | 779,783 | 6.7 | 28.9 | 670 | 12.4 | 68.2 | 8 | 132 | 350 | 0 | 0.4 |  |
+| `hiccups` | 1 | new | 0 | 749,724 | 6.3 | 281.1 | 712 | 13.9 | 299.2 | 421 | 570 | 379 | 0 | 0.1 |  |
+| `pauses` | 1 | new | 0 | 899,412 | 6 | 14.1 | 655 | 12.7 | 43 | 19 | 151 | 472 | 0 | 0.1 |  |
+| `blackout-old-five` | 1 | new | 246 | 554,638 | 9.4 | 107.5 | 804 | 13.4 | 472 | 3,623 | 527 | 358 | 0 | 0.1 | 246 unknown |
 
 - **`fleet` still breaks P4.** The 100 violations that its report lists were all of `settles`, and we did not check the history again for the rules of the rest. It failed 83 bookings in its first 19 s, up to 89% in the nine seconds after the kill, nearly all for seven seconds after the power returned, and 3% in its last second.
 - `fleet-15k` failed nothing at the kill. It refused nearly everything from the blackout until three seconds after the power returned, and nothing later.
 - In `machine-dies-400` all 69 failures were due in the last second before two clients were killed. The death's second had a p99 of 51 ms. **Returns cost more:** 174 ms after the power loss, 201 after the pause, and 116 after the kill. [Shorter runs](sudden-loads.md#a-return) had shown only 30 to 43 for the first of those.
 - `slow-participant` had at most 650 transactions in doubt, and its bystanders' p99 was 13.7 ms. In two seconds over 1% of them failed, and we did not look at why.
+- `databases-fail` failed 76 and 59% in the two seconds before its first fault, so this machine does not hold 30,000 a second with two replicas on PostgreSQL. It took 4.1 s to settle, which is near the 5 that are promised.
+- `zone-dies` refused about 16,400 a second while a third of the services were away. In only one second did over 1% of the other bookings fail.
+- `reshard` failed three bookings outside its power loss and the second after it.
+- `mariadb` did not start, since the lab did not find `mariadb-install-db` on that machine.
+
+Time ran out before `calm`, `coordinator-dies`, `databases` at its full rate, `groups-scale`, `grow`, `grow-under-faults`, `hot-keys`, `hot-rows`, `idle`, `machine-dies` with 16 processes, `old-disk`, `peak-steps`, `shown-parts`, `tcp`, `zone-cut-off`, `zone-fails-over` and `zone-paused`.
+
+## The long scenarios, at a low rate
+
+These ran at their full length but **at 300 bookings a second, on a busy shared machine, and at `9192646d`**. They check the promises, and say nothing of speed.
+
+| load | failed | offered | settling | violations |
+| --- | --: | --: | --: | --: |
+| `long-absence` | 0 | 45,047 | 418 | 0 |
+| `six-minutes-away` | 0 | 180,007 | 955 | 0 |
+| `zone-stays-away` | 98,994 | 171,667 | 315 | 0 |
+| `endurance` | 4,630 | 360,297 | 989 | 0 |

@@ -135,7 +135,7 @@ That keeps the machine three quarters busy, where [7% more of it costs 10 ms](st
 
 ## At `303cef1f`
 
-The whole 40 s ran in turn with `3970b333`, and [every run is listed](runs-at-303cef1f.md#the-main-job). The host took 0.1% of the first, which had a p99 of 11.6 ms. That is **2.3 times the limit.** These figures are of that run.
+The whole 40 s ran in turn with `3970b333`, and [every run is listed](runs-at-303cef1f.md#the-main-job). The host took 0.1% of the first, which had a p99 of 11.6 ms. That is **2.3 times the limit,** and the other quiet run had 2.7. These figures are of the first.
 
 | phase, ms | half are done | 90% | 99% | the last | a typical booking | the slowest 1% |
 | --- | --: | --: | --: | --: | --: | --: |
