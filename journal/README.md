@@ -9,6 +9,8 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 
 [where-the-time-goes](where-the-time-goes.md) divides the main job's time, beside the machine's limit, after each big change.
 
+[what-0.2.0-misses](what-0.2.0-misses.md) lists the aims that the second release misses, with a lead for each.
+
 [The bugs](bugs/README.md) have a folder of their own, with a file for each. [cost-of-correctness](cost-of-correctness.md) adds up what their fixes cost.
 
 ## The twenty decisions that matter most

@@ -74,3 +74,10 @@ The one time that it was run again to its end, its list was complete. Those runs
 
 Shards, several groups, standbys, reservations, MariaDB, gRPC, the other languages, upgrades, `keelwright pause`, `Drain`, clocks, delayed packets, groups of four or five, floods, and the full rate.
 No sudden start had a sole coordinator. The power cuts tear no write, and lose nothing that a device has been given, so they do not test the log's direct writes. The public API cannot forge a message, so the acceptors' own check of a vote was not attacked. Two seats went to a spare.
+
+## After the last fix
+
+Eight runs were repeated at `50c1abe7`, whose product is that of `9192646d`, on 28 cores. They had three acceptors, six with a spare, a restore of each kind of store, a sudden start with an overload, and both parts on credentials.
+All held, in 666,307 calls and 40 power cuts, and the longest lock was 2.2 s. The SQL runs had 70 calls a second, which is near the rate that had held above, and not the rate that had been late.
+
+`long-absence`, `six-minutes-away`, `zone-stays-away` and `endurance` ran for their full length at `9192646d`, but at 300 bookings a second and on a busy machine. None had a violation.
