@@ -986,7 +986,7 @@ A process *queues* when its threads wait for a processor, and the figures are se
 
 These 133 have no verdict on this commit.
 
-- 2 did not run at a8d63392 either: `clocks`, `steps-clocks`. Here their build failed, for files that were missing from Go's cache.
+- 2 did not run at a8d63392 either: `clocks`, `steps-clocks`. Here their build failed, for files that were missing from Go's cache. Both were run afterwards at 9192646d, and showed only known bugs.
 - 15 failed there: `libraries-applications`, `libraries-one-python-process`, `libraries-agents`, `libraries-databases`, `libraries-chaos`, `libraries-heedless`, `libraries-bad-disk-and-blackout`, `libraries-one-python-databases`, `libraries-one-python-bad-disk-and-blackout`, `crowd`, `crowd-5`, `crowd-sockets`, `crowd-sockets-steps-6`, `crowd-sockets-slow`, `crowd-steps`.
 - 116 passed there: `libraries-one-python-agents`, `libraries-one-python-chaos`, `second-thread`, `chaos-and-bad-disks-4`, `chaos-and-bad-disks-6`, `resumed-4`, `resumed-6`, `replaced-4`, `replaced-6`, `restored-store-6`, `three-to-six`, `zone-restarts-6`, `long-absence-6`, `unsent-6`, `far-zone-lost-6`, `sql-zone-lost-6`, `mysql-replicas`, `mysql-crashes`, `mysql-steps-chaos`, `mysql-joined-halfway`, `mysql-joined-locks`, `mysql-hung`, `mysql-unsafe-servers`, `slow-coordinator`, `sql-slow-replica`, `hot-row`, `sql-hot-row`, `mysql-joined-hot-row`, `sockets-restarts`, `sockets-steps-chaos`, `sockets-rotation`, `sockets-vandal`, `moving-disk`, `moving-disk-5`, `sql-moving-disk`, `agent-moving-disk`, `long-absence`, `long-absence-5`, `sql-long-absence`, `agent-long-absence`, `flipped-bit`, `flipped-bit-5`, `sql-flipped-bit`, `agent-flipped-bit`, `bad-disk-and-blackout`, `bad-disk-and-blackout-5`, `sql-bad-disk-and-blackout`, `agent-bad-disk-and-blackout`, `forgotten-aborts-5`, `sql-forgotten-aborts`, `agent-forgotten-aborts`, `unsent`, `unsent-5`, `sql-unsent`, `agent-unsent`, `resubmission`, `resubmission-5`, `sql-resubmission`, `agent-resubmission`, `vandal`, `sql-vandal`, `agent-vandal`, `upgrade-and-back`, `upgrade-5`, `upgrade-6`, `upgrade`, `sql-upgrade`, `reserve-upgrade`, `agent-upgrade`, `steps-clients`, `steps-chaos`, `steps-restarts`, `steps-minority`, `steps-bad-disk-and-blackout`, `sql-steps-clients`, `sql-steps-chaos`, `sql-steps-restarts`, `steps-retention`, `sql-steps-retention`, `steps-snooped`, `sql-steps-snooped`, `slow-service`, `minority-and-service`, `queued-clients`, `queued-bad-disk-and-blackout`, `joined-clients`, `joined-restarts`, `reserve-bad-disk-and-blackout`, `two-bad-disks-5`, `two-bad-disks-and-blackout-5`, `next-bad-disk`, `replaced`, `far-chaos`, `far-majority`, `far-restarts`, `far-minority-5`, `far-bad-disk-and-blackout`, `far-forgotten-aborts`, `far-two-bad-disks-and-blackout-5`, `far-steps-chaos`, `stalls`, `stalls-in-overload`, `overload`, `restored-store`, `restored-store-5`, `far-restored-store`, `sql-restored-store`, `emptied-store`, `emptied-store-5`, `restored-past-retention`, `restored-store-in-calm`, `sql-restored-store-in-calm`, `doubled-store`, `restored-store-and-groups`, `doubled-store-and-groups`, `copied-store`.
 

@@ -68,3 +68,13 @@ Jobs without deadlines now go first. The others get at least two cores each, and
 - Build earlier commits with `-trimpath`, so that the upgrade tests' builds are cached.
 - Let the planted bugs' control reuse the simulator's own job.
 - Split the simulator's and the protocol's longest tests, which end last among the idle jobs.
+
+## The last checks of 0.2.0
+
+No one whole run ended on the last product, `9192646d`. One was stopped while the host took a quarter of the CPU, after the lint, the protocol, the models, the simulator and the planted bugs in virtual time had passed.
+The lab, the quiet jobs, the other planted bugs, Python, `store/postgres`, restores, upgrades and the small packages were then run by themselves. Most of MySQL, the shards, the server, the agent and the audit's sample last passed at `7253b084`.
+
+Two tests failed while two runs shared the machine, and neither was changed.
+
+- The reference library's cost case counted 3.52 flushes, where 3.5 are allowed, as [on a slower machine](#on-a-slower-machine).
+- `TestAnOverloadOfKeyedCallsIsAnsweredInTime` had one late call of 1,600. With two copies on two cores it failed 3 of 56 times, and so did `a8d63392`. The two calls that we looked at were asking about an earlier try, as in [stress-1001](bugs/stress-1001-an-overload-of-keyed-calls.md).

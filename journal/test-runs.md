@@ -234,8 +234,8 @@ Three quarters were ordinary, from 71,000,000, and the rest were from 71,000,000
 - **71027067.** A forged claim took the name of a service that shares its store, as in [core-124](bugs/core-124-a-stolen-name-stops-its-neighbours.md).
 - **71025461.** A lock outlasted five seconds after two disks of three had been emptied, several times each. That is more than F, but the oracle does not excuse it, and it was not traced.
 
-## 15,200 fresh seeds at 303cef1f and 9192646d
+## 20,040 fresh seeds at 303cef1f and 9192646d
 
-The simulated code is the same in both. Of these seeds, 11,320 ran at the first commit, from 92,000,000 within each of 24 ranges and from 92,500,000. The other 3,880 ran at the second, from 93,000,000 within those ranges and from 93,500,000. We meant to run 20,000 at the first, and ran out of time. None failed.
+The simulated code is the same in both. Of these seeds, 12,680 ran at the first commit, from 92,000,000 within each of 24 ranges and from 92,500,000. The other 7,360 ran at the second, likewise from 93,000,000 and 94,000,000. One failed: [seeds-17002](bugs/seeds-17002-a-restored-store-was-served.md).
 
-The simulator's marks counted what is already known. Waits that break P4 were 3,404 under [open-24](bugs/open-24-a-noticed-old-disk-loses-its-vote.md), 1,809 under [record-8](bugs/record-8-lookups-wait-with-a-majority-up.md), 5 under [core-14](bugs/core-14-a-contradicted-majority-waits.md), 4 under [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md) and 1 under [open-28](bugs/open-28-a-service-that-is-down-after-a-blackout.md). Outcomes changed only within two limits: 18,661 under [core-8](bugs/core-8-more-than-f-old-disks.md) and 3 under [core-2](bugs/core-2-a-lying-service-changed-a-told-outcome.md).
+In the first 15,200, the simulator's marks counted what is already known. Waits that break P4 were 3,404 under [open-24](bugs/open-24-a-noticed-old-disk-loses-its-vote.md), 1,809 under [record-8](bugs/record-8-lookups-wait-with-a-majority-up.md), 5 under [core-14](bugs/core-14-a-contradicted-majority-waits.md), 4 under [check-10](bugs/check-10-a-dead-service-holds-up-a-whole-majority.md) and 1 under [open-28](bugs/open-28-a-service-that-is-down-after-a-blackout.md). Outcomes changed only within two limits: 18,661 under [core-8](bugs/core-8-more-than-f-old-disks.md) and 3 under [core-2](bugs/core-2-a-lying-service-changed-a-told-outcome.md).
