@@ -45,7 +45,7 @@ func TestTimedJobsGetTheirCoresAndQuietOnesComeLast(t *testing.T) {
 		{name: "background", class: background, cores: 9, needs: []*job{built}},
 		built,
 	})
-	for _, want := range [][]string{{"build"}, {"background", "long"}, {"wide", "short"}, {"quiet"}} {
+	for _, want := range [][]string{{"build", "long"}, {"wide", "short", "background"}, {"quiet"}} {
 		var started []*job
 		var names []string
 		for j := next(jobs, 4, true); j != nil; j = next(jobs, 4, true) {

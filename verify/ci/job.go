@@ -19,7 +19,7 @@ const (
 	preparing class = iota
 	// A background job cannot fail for want of CPU, so it takes whatever the others leave.
 	background
-	// A timed job has real deadlines. It starts after all of the above have, once the machine has room for it.
+	// A timed job has real deadlines. It starts after all preparing jobs have, once the machine has room for it.
 	timed
 	// A quiet job is upset by other tests' use of the disk, so it starts once all other kinds have ended.
 	quiet

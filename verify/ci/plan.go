@@ -28,7 +28,9 @@ const (
 	// headroom is the cores that a timed job gets for each that it keeps busy on average.
 	headroom = 1.5
 	// leastCores is what a timed job gets however little it uses on average, since its use comes in bursts.
-	leastCores = 2
+	leastCores = 1.25
+	// leastCoresIfFirst is that for a job whose rules allow nothing for a crowded machine.
+	leastCoresIfFirst = 2
 	// testsAtOnce bounds a process's parallel tests, many of which run a cluster and a database.
 	testsAtOnce = 3
 )
@@ -44,6 +46,9 @@ type planner struct {
 func (p *planner) add(j job) *job {
 	j.expected = cmp.Or(j.expected, p.times[j.name], usage{wall: sliceSeconds, cpu: sliceSeconds})
 	j.cores = max(j.cores, leastCores, headroom*j.expected.cpu/j.expected.wall)
+	if j.first {
+		j.cores = max(j.cores, leastCoresIfFirst)
+	}
 	p.jobs = append(p.jobs, &j)
 	return &j
 }
@@ -68,7 +73,7 @@ func (p *planner) plan() ([]*job, error) {
 	tools := []*job{installed, forLibraries, compiled, java, typeScript}
 	for _, language := range []string{"java", "python", "typescript"} { // each runs two clusters at once
 		name := "sdk/" + language
-		p.add(job{name: name, command: []string{name + "/test"}, class: timed, needs: tools, cores: 6, first: true})
+		p.add(job{name: name, command: []string{name + "/test"}, class: timed, needs: tools, cores: 3, first: true})
 	}
 	if err := p.goTests(compiled, compiledForRace, helm, tools); err != nil {
 		return nil, err
@@ -191,7 +196,11 @@ func (p *planner) suite(s suite, tests, elsewhere []string) {
 			name += fmt.Sprintf(" (%d of %d)", i+1, len(dealt))
 		}
 		program := s.program.command[len(s.program.command)-2]
-		command := []string{program, "-test.v", "-test.paniconexit0", "-test.timeout=30m", selection}
+		timeout := "-test.timeout=30m"
+		if s.class == background { // most of its time is spent waiting for the other jobs
+			timeout = "-test.timeout=80m"
+		}
+		command := []string{program, "-test.v", "-test.paniconexit0", timeout, selection}
 		if s.class == timed && !s.named {
 			command = append(command, fmt.Sprint("-test.cpu=", 2*atOnce), fmt.Sprint("-test.parallel=", atOnce))
 		} else if s.class == quiet { // under the race detector, each of the lab's runs keeps about three cores busy

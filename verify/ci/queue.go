@@ -57,7 +57,8 @@ func longestFirst(jobs []*job) []*job {
 
 // next returns a job that can start now, or nil.
 func next(jobs []*job, cores float64, roomy bool) *job {
-	var taken, withoutDeadlines float64
+	var taken float64
+	var active [timed]float64
 	unstarted, unfinished := quiet, quiet // the earliest class that has such a job
 	for _, j := range jobs {
 		switch {
@@ -66,21 +67,22 @@ func next(jobs []*job, cores float64, roomy bool) *job {
 		case j.state == running && j.class.hasDeadlines():
 			taken += j.cores
 		case j.state == running:
-			withoutDeadlines++
+			active[j.class]++
 		}
 		if j.state <= running {
 			unfinished = min(unfinished, j.class)
 		}
 	}
-	if !roomy && withoutDeadlines == 0 { // half is ours whatever else keeps the machine busy, so that the run ends
+	most := [...]float64{preparing: cores, background: cores / 2} // this bounds their memory
+	if !roomy && active[preparing] == 0 {                         // half is ours whatever else keeps the machine busy, so that the run ends
 		roomy, cores = true, cores/2
 	}
 	for _, j := range jobs {
 		ready := j.state == waiting && !slices.ContainsFunc(j.needs, func(need *job) bool { return need.state != passed })
 		switch {
-		case !ready, j.class == timed && unstarted < timed, j.class == quiet && unfinished < quiet:
+		case !ready, j.class == timed && unstarted == preparing, j.class == quiet && unfinished < quiet:
 		case !j.class.hasDeadlines():
-			if withoutDeadlines < cores { // this bounds their memory
+			if active[j.class] < most[j.class] {
 				return j
 			}
 		case roomy && (taken == 0 || taken+j.cores <= cores):
