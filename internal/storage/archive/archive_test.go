@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -346,6 +347,43 @@ func TestDiskLevelsOff(t *testing.T) {
 	}
 	must(t, a.Flush())
 	awaitUsage(t, fs, slack)
+}
+
+// gatedFS keeps compactions from writing until its gate is closed. Flushes pass.
+type gatedFS struct {
+	vfs.FS
+	arrive func()
+	gate   chan struct{}
+}
+
+func (fs gatedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		fs.arrive()
+		<-fs.gate
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestListsThatAreDroppedDuringTheirCompactionAreFreed(t *testing.T) {
+	const epochs, listBytes = 20, 64 << 10
+	arrived := make(chan struct{})
+	fs := gatedFS{vfs.NewMem(), sync.OnceFunc(func() { close(arrived) }), make(chan struct{})}
+	a := open(t, fs)
+	defer a.Close()
+	release := sync.OnceFunc(func() { close(fs.gate) })
+	defer release()
+	slide(t, a, epochs, epochs, listBytes)
+	select {
+	case <-arrived:
+	case <-time.After(time.Minute):
+		t.Fatal("two flushes began no compaction")
+	}
+	for series := range uint64(3) {
+		must(t, a.Drop(series, 0, epochs))
+	}
+	must(t, a.Flush())
+	release()
+	awaitUsage(t, fs, epochs*listBytes)
 }
 
 // These are a server's first five minutes at peak. Larger or hastier flushes would hide the fault.

@@ -24,8 +24,10 @@ func (a *Archive) options() *pebble.Options {
 
 		// A flush touches every series, so merging it rewrites nearly all of the level that
 		// it lands in. That level must be small. From there lists go down a series at a time.
-		LBaseMaxBytes:         16 << 20,
-		L0CompactionThreshold: 4,
+		LBaseMaxBytes: 4 << 20,
+		// Each flush is merged at once. Pebble does not weigh what a drop would free while that
+		// waits in the top level, so an archive with no later flush would keep the lists.
+		L0CompactionThreshold: 2,
 
 		EventListener: &pebble.EventListener{
 			FlushEnd: func(info pebble.FlushInfo) {
