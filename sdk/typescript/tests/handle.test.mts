@@ -31,7 +31,7 @@ test("a query that is made in the listener or the callback of a query object is 
 });
 
 test("a forgotten await aborts the transaction", async () => {
-  for (const start of [(tx: Handle) => tx.db.query(insert, ["a"]), (tx: Handle) => tx.fetch("billing", "data:,", { method: "POST", body: "x" })]) {
+  for (const start of [(tx: Handle) => tx.db.query(insert, ["a"]), (tx: Handle) => tx.fetch("billing", "data:/,", { method: "POST", body: "x" })]) {
     await assert.rejects(kw.run((tx) => void start(tx).catch(() => {})), { name: "AbortedError", message: /await each one/ });
   }
   await assert.rejects(kw.run(async (tx) => {
