@@ -87,6 +87,10 @@ func (s *Server) install(installer []string) (err error) {
 	if s.owner, err = disown(s.Dir); err != nil {
 		return err
 	}
+	template := s.template()
+	if _, err := os.Stat(template); err == nil {
+		return copyFiles(template, s.data())
+	}
 	cmd, err := s.command(installer)
 	if err != nil {
 		return err
@@ -100,7 +104,10 @@ func (s *Server) install(installer []string) (err error) {
 	if state := p.State(); !state.Success() {
 		return fmt.Errorf("%s: %v\n%s", cmd.Path, state, &out)
 	}
-	return nil
+	if template == "" {
+		return nil
+	}
+	return s.saveTemplate(template)
 }
 
 func (s *Server) command(args []string) (*exec.Cmd, error) {
