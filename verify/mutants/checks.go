@@ -78,8 +78,13 @@ type tree struct {
 
 // goCommand spares the compiler and the tests much of their work: nobody debugs these programs,
 // they keep little and allocate much, and the other bugs keep the other cores busy.
+// A test is so short beside its build that it does without inlining too, which is over a third of that.
 func (t tree) goCommand(ctx context.Context, verb string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "go", append([]string{verb, "-overlay", t.overlay, "-gcflags=" + module + "/...=-dwarf=false"}, args...)...)
+	flags := "-gcflags=" + module + "/...=-dwarf=false"
+	if verb == "test" {
+		flags += " -l"
+	}
+	cmd := exec.CommandContext(ctx, "go", append([]string{verb, "-overlay", t.overlay, flags}, args...)...)
 	cmd.Dir, cmd.Env = t.root, append(os.Environ(), "GOGC=400", "GOMAXPROCS=4")
 	return cmd
 }
