@@ -73,8 +73,10 @@ func (j *job) execute(ctx context.Context, logs string) {
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log
-	if j.class == background {
+	if !j.class.hasDeadlines() {
 		cmd.Env = append(cmd.Environ(), "GOGC=400") // they keep little and allocate much
+	} else { // a test's compilers give way to other tests' clusters
+		cmd.Env = append(cmd.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -toolexec=nice")
 	}
 	began := time.Now()
 	j.err = cmd.Run()

@@ -26,9 +26,9 @@ var (
 
 const (
 	// headroom is the cores that a timed job gets for each that it keeps busy on average.
-	headroom = 1.5
+	headroom = 1.25
 	// leastCores is what a timed job gets however little it uses on average, since its use comes in bursts.
-	leastCores = 1.25
+	leastCores = 1.1
 	// leastCoresIfFirst is that for a job whose rules allow nothing for a crowded machine.
 	leastCoresIfFirst = 2
 	// testsAtOnce bounds a process's parallel tests, many of which run a cluster and a database.
@@ -45,7 +45,11 @@ type planner struct {
 
 func (p *planner) add(j job) *job {
 	j.expected = cmp.Or(j.expected, p.times[j.name], usage{wall: sliceSeconds, cpu: sliceSeconds})
-	j.cores = max(j.cores, leastCores, headroom*j.expected.cpu/j.expected.wall)
+	wanted := headroom * j.expected.cpu / j.expected.wall
+	if j.class == timed { // one that uses more is compiling, and the machine would have to empty before it began
+		wanted = min(wanted, float64(p.cores)/2)
+	}
+	j.cores = max(j.cores, leastCores, wanted)
 	if j.first {
 		j.cores = max(j.cores, leastCoresIfFirst)
 	}
@@ -156,7 +160,7 @@ func (p *planner) build(dir string, compiled *job, flags ...string) *job {
 	program := filepath.Join(p.programs, dir, strings.Join(flags, ""), filepath.Base(absolute(dir))+".test")
 	return p.add(job{
 		name: name, needs: []*job{compiled}, expected: usage{wall: 3, cpu: 3},
-		command: slices.Concat([]string{"go", "test", "-vet=off", "-c"}, flags, []string{"-o", program, "./" + dir}),
+		command: slices.Concat([]string{"go", "test", "-vet=off", "-ldflags=-w", "-c"}, flags, []string{"-o", program, "./" + dir}),
 	})
 }
 

@@ -60,7 +60,7 @@ func publish(t *testing.T, version string) {
 		"GOMODCACHE": t.TempDir(),
 		"GOPROXY":    string(proxies),
 		"GOSUMDB":    "off",
-		"GOFLAGS":    "-modcacherw -trimpath -p=8", // other tests run meanwhile
+		"GOFLAGS":    "-modcacherw -trimpath -p=8 -toolexec=nice", // other tests run meanwhile
 	} {
 		t.Setenv(name, value)
 	}
