@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -162,4 +163,59 @@ func TestAServiceThatRestartsWorksThoughAnOldAbortCannotBeTold(t *testing.T) {
 			t.Errorf("new work is refused: %s", refusal)
 		}
 	})
+}
+
+// startABackup starts a store that has every mark, and lacks one commit of some group. The first few acceptors are in reach.
+func startABackup(g protocol.GroupID, inReach int) (c *contest, backup *contestant, original volume, lost protocol.Part) {
+	c, original = afterADeath(2)
+	stale, lost := maps.Clone(original), partIn(g, 1)
+	original[seriesOf(lost)] = 1
+	c.accept(lost, c.acceptors[3*g:][:3]...)
+	c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
+	backup = c.serveVolume(stale, 0)
+	c.runAmong(500*time.Millisecond, c.acceptors[:inReach])
+	return c, backup, original, lost
+}
+
+// Group 0 answers first, and only in the control does it have the commit.
+func TestABackupIsNotAdmittedBeforeTheGroupWithItsLostCommitHasAnswered(t *testing.T) {
+	story := func(t *testing.T, inReach int) {
+		withAndWithout(t, "seeds-17002", func(t *testing.T, inGroup1 bool) {
+			var g protocol.GroupID
+			if inGroup1 {
+				g = 1
+			}
+			c, backup, data, _ := startABackup(g, inReach)
+			if backup.spoke {
+				t.Error("the store lacks a commit, and is admitted in its first second")
+			}
+			c.remove(backup)
+			original := c.serveVolume(data, 0)
+			if c.pass(5 * time.Second); !original.hasEveryKey() {
+				t.Error("the original needs an operator")
+			}
+		})
+	}
+	t.Run("group 1 is away", func(t *testing.T) { story(t, 3) }) // as in the simulator's seed 23094000095 at eeac4438
+	t.Run("every acceptor is up", func(t *testing.T) { story(t, 6) })
+}
+
+// This bounds the harm of that bug. It is apart, since a marked test would hide its failure.
+func TestABackupThatOneGroupHasAdmittedDoesNoWorkAndIsStopped(t *testing.T) {
+	t.Parallel()
+	c, n, _, lost := startABackup(1, 3)
+	for _, back := range []int{0, 1, 3} {
+		c.runAmong(5*time.Second, c.acceptors[:3+back])
+		if began, _ := c.offer(c.acceptors[0], n, partIn(0, uint32(2+back))); began || n.hasEveryKey() {
+			t.Errorf("with %d of group 1 back, whether work begins is %t, and whether a key is free is %t", back, began, n.hasEveryKey())
+		}
+	}
+	c.hand(c.acceptors[3], n, protocol.Decision{ID: lost.ID, Outcome: protocol.Committed})
+	if !slices.Contains(n.marker.finishes, lost) {
+		t.Fatal("the store is not told to commit the part that it lacks")
+	}
+	n.Machine.(*participant.Participant).Lost(lost)
+	if c.run(time.Second); !n.refused || n.marker.lack.Part != lost {
+		t.Errorf("whether it is stopped is %t, for lack of %+v", n.refused, n.marker.lack)
+	}
 }
