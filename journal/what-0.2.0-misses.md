@@ -4,7 +4,7 @@
 
 | aim | what is missed | the best lead |
 | --- | --- | --- |
-| No known wrong answer | [sql-1001](bugs/sql-1001-mariadb-replays-stale-redo.md), [open-13](bugs/open-13-a-lost-part-that-one-acceptor-knows.md), [shard-16002](bugs/shard-16002-an-unlisted-key-with-no-copy-commits-again.md) and [seeds-17002](bugs/seeds-17002-a-restored-store-was-served.md) are open. | For shard-16002, call no key free until a restored store has been listed. |
+| No known wrong answer | [sql-1001](bugs/sql-1001-mariadb-replays-stale-redo.md), [open-13](bugs/open-13-a-lost-part-that-one-acceptor-knows.md) and [shard-16002](bugs/shard-16002-an-unlisted-key-with-no-copy-commits-again.md) are open. | For shard-16002, call no key free until a restored store has been listed. |
 | A short path for the main job | Lanes were not built. The CPU of a booking is what it was in 0.1.0. | [Fewer threads for an acceptor's collector](the-last-milliseconds.md#the-slow-spells), for the slow spells. [A service's wake-up](a-wake-ups-cost.md) is most of the CPU, and we have no design for it. |
 | Beat DTM on every SQL path | Joined calls are level on PostgreSQL, and behind on MySQL. A joined part has 12 statements and 5 round trips in PostgreSQL, against 9 and 4. An idle service sends about 18 statements a second, against five. MySQL has neither reservations nor the agent. | [The extra cost is in the database](dtm-again.md), and each statement is a guard. |
 | One failure stays one | A slow service still fails over 0.1% of unrelated bookings with keys or in steps. A deployment waits for every group ([record-1007](bugs/record-1007-a-restart-waits-for-every-group.md)). Disks are still guessed ([open-18](bugs/open-18-a-series-names-a-dead-disk.md)). | Each bug's file has what was tried. |

@@ -31,9 +31,9 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 465 | 4 | 16 | 1 | 486 |
+| wrong | 465 | 3 | 16 | 1 | 485 |
 | security | 57 | 3 | 2 | 0 | 62 |
-| stop | 123 | 28 | 1 | 0 | 152 |
+| stop | 123 | 29 | 1 | 0 | 153 |
 | late | 44 | 26 | 3 | 0 | 73 |
 | failure | 127 | 28 | 1 | 3 | 159 |
 | report | 31 | 1 | 0 | 0 | 32 |
@@ -45,9 +45,9 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 28 | 2 | 5 | 0 | 35 | 17 |
+| wrong | 28 | 1 | 5 | 0 | 34 | 17 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
-| stop | 13 | 4 | 0 | 0 | 17 | 9 |
+| stop | 13 | 5 | 0 | 0 | 18 | 9 |
 | late | 4 | 3 | 0 | 0 | 7 | 1 |
 | failure | 14 | 5 | 0 | 0 | 19 | 11 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
