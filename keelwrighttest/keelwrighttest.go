@@ -39,7 +39,7 @@ type Cluster struct {
 	authority *config.Authority
 	inspector *admin.Client
 	logger    *slog.Logger
-	acceptors [Acceptors]func() // each stops one, and is nil while that is stopped
+	acceptors []func() // each stops one, and is nil while that is stopped
 	client    *keelwright.Client
 	profiles  int
 }
@@ -47,7 +47,7 @@ type Cluster struct {
 // New starts a cluster, and returns once it can take transactions. Warnings go to the test's log.
 func New(t testing.TB) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, folder: provision.Folder(t.TempDir())}
+	c := &Cluster{t: t, folder: provision.Folder(t.TempDir()), acceptors: make([]func(), Acceptors)}
 	c.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	addresses, err := localcluster.FreeAddresses(Acceptors)
 	c.check(err)
@@ -58,11 +58,11 @@ func New(t testing.TB) *Cluster {
 	c.inspector, err = admin.NewClient(operator)
 	c.check(err)
 	t.Cleanup(func() {
-		for i := range Acceptors {
+		for i := range c.acceptors {
 			c.StopAcceptor(i)
 		}
 	})
-	for i := range Acceptors {
+	for i := range c.acceptors {
 		c.StartAcceptor(i)
 	}
 	c.Await()

@@ -18,6 +18,7 @@ type failovers struct {
 	counted atomic.Bool                   // and it misses none
 	told    uint64                        // to the protocol, in the runner's turns
 	checked atomic.Uint64                 // the count at which the store was last found to lack nothing
+	cleared atomic.Uint64                 // likewise for commits alone, which do not wait for a key that is in doubt
 
 	mayBegin atomic.Bool                        // as the protocol last said
 	awaits   atomic.Pointer[api.UncheckedError] // likewise, or nil
@@ -88,6 +89,11 @@ func (p *Participant) noteChecked() {
 	if !f.mayBegin.Swap(may) && may && p.verdicts != nil {
 		p.verdicts.LacksNothing(p.host.Services)
 	}
+	if may { // after beginMending, since a repaired part is found only then
+		f.cleared.Store(f.told)
+	} else {
+		f.cleared.Store(unchecked)
+	}
 	p.host.storeSilent.Store(p.machine.StoreIsSilent())
 	if what := p.machine.Awaits(); what == "" {
 		f.awaits.Store(nil)
@@ -106,7 +112,12 @@ func (f *failovers) vouch() error {
 	if !f.counted.Load() {
 		return errUncounted
 	}
-	if f.now() == f.checked.Load() {
+	return f.vouchAt(f.checked.Load())
+}
+
+// vouchAt follows a read, and fails unless the store is still the one that passed a check at the given count.
+func (f *failovers) vouchAt(passed uint64) error {
+	if f.now() == passed {
 		return nil
 	}
 	if err := f.awaits.Load(); err != nil {

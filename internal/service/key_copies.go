@@ -61,6 +61,8 @@ func (h *Host) readKeyCopy(service string, c keyCopy) (id []byte, client string,
 	}
 	if err == nil && h.p.failovers.counted.Load() {
 		err = h.p.failovers.vouch()
+	} else if err == nil {
+		err = h.p.failovers.vouchAt(h.p.failovers.cleared.Load())
 	}
 	return nil, "", err
 }

@@ -142,6 +142,7 @@ func (h *Host) answerApplied(q *steps.Query) {
 	}
 	ctx, cancel := context.WithTimeout(h.p.ctx, steps.Lease)
 	defer cancel()
+	cleared := h.p.failovers.cleared.Load()
 	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, publicPart(q.Part)) })
 	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
 	if missing := err; (err == nil && q.Kind == steps.Fetch || h.mayHaveResult(missing)) && h.store != nil {
@@ -160,6 +161,8 @@ func (h *Host) answerApplied(q *steps.Query) {
 	case err == errAnothersResult:
 		h.respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: q.Part.Service, Reason: err.Error()}))
 		return
+	case errors.Is(err, api.ErrLost) && h.p.failovers.vouchAt(cleared) != nil:
+		return // until its check has ended, the store may be a copy whose original has the part. The client asks again.
 	case errors.Is(err, api.ErrLost):
 		reply = steps.Reply{Fatal: true, Failure: &protocol.Why{Cause: protocol.Failed, Service: q.Part.Service,
 			Reason: steps.NoRecord + ": it has lost it, as in a restore from a backup, or it had none in this transaction"}}

@@ -1002,3 +1002,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [record-14002](record-14002-lost-fails-beside-a-loaded-mysql.md) | `keelwright lost` can fail while its MySQL service is under load | open |
 | [sql-17001](sql-17001-a-dead-replicas-aborts-waited-for-maintenance.md) | In MariaDB, a dead replica's aborted parts stayed held while its tables were optimized | open |
 | [seeds-17002](seeds-17002-a-restored-store-was-served.md) | One group admits a backup that only another can turn away | open |
+| [seeds-17003](seeds-17003-an-unchecked-store-denied-a-commit.md) | A store denied a commit before its check had ended | fixed |

@@ -31,7 +31,7 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 465 | 3 | 16 | 1 | 485 |
+| wrong | 466 | 3 | 16 | 1 | 486 |
 | security | 57 | 3 | 2 | 0 | 62 |
 | stop | 123 | 29 | 1 | 0 | 153 |
 | late | 44 | 26 | 3 | 0 | 73 |
@@ -39,13 +39,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 10 | 2 | 0 | 0 | 12 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 878 | 92 | 23 | 4 | 997 |
+| total | 879 | 92 | 23 | 4 | 998 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 28 | 1 | 5 | 0 | 34 | 17 |
+| wrong | 29 | 1 | 5 | 0 | 35 | 18 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
 | stop | 13 | 5 | 0 | 0 | 18 | 9 |
 | late | 4 | 3 | 0 | 0 | 7 | 1 |
@@ -53,4 +53,4 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 3 | 1 | 0 | 0 | 4 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 78 | 15 | 5 | 0 | 98 | 45 |
+| total | 79 | 15 | 5 | 0 | 99 | 46 |

@@ -36,7 +36,6 @@ The likeness to [seed 23071000690](../test-runs.md#62500-fresh-seeds-at-b633fa1b
 | A state for marks that have only finished, which no store need have. | Not tried. It would end the harm, here and in part-1101, but it changes what is stored and sent. |
 | The simulator's rule asks whether the store may answer the group of its lost commit. | Not tried. It would match the design, but it is weaker than the rule that it replaces. Until one of these is chosen, a sweep can fail in this way again. |
 
-**A lead,** from reading the code alone. `steps.Host` passes on requests as soon as the process is admitted, and `answerApplied` (in `internal/service/queries.go`) does not wait for the rest of the check, as steps and keys do.
-So `Await` could give `ErrLost` from such a store. That is true of a restored one, but not of a stale copy whose original is chosen later. No test shows it.
+**It did allow wrong answers.** Such a store told `Await` that a part was lost, and could deny a copy of a key. That was [seeds-17003](seeds-17003-an-unchecked-store-denied-a-commit.md), which is fixed.
 
 **Tests.** `TestABackupIsNotAdmittedBeforeTheGroupWithItsLostCommitHasAnswered`, whose two cases are expected to fail. `TestABackupThatOneGroupHasAdmittedDoesNoWorkAndIsStopped` bounds the harm.
