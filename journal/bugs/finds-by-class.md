@@ -37,9 +37,9 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | late | 44 | 26 | 3 | 0 | 73 |
 | failure | 127 | 28 | 1 | 3 | 159 |
 | report | 31 | 1 | 0 | 0 | 32 |
-| cost | 10 | 2 | 0 | 0 | 12 |
+| cost | 11 | 3 | 0 | 0 | 14 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 879 | 92 | 23 | 4 | 998 |
+| total | 880 | 93 | 23 | 4 | 1000 |
 
 ## Filed since `3970b333`
 
@@ -51,6 +51,6 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | late | 4 | 3 | 0 | 0 | 7 | 1 |
 | failure | 14 | 5 | 0 | 0 | 19 | 11 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
-| cost | 3 | 1 | 0 | 0 | 4 | 0 |
+| cost | 4 | 2 | 0 | 0 | 6 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 79 | 15 | 5 | 0 | 99 | 46 |
+| total | 80 | 16 | 5 | 0 | 101 | 46 |
