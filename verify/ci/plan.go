@@ -202,7 +202,7 @@ func (p *planner) suite(s suite, tests, elsewhere []string) {
 		program := s.program.command[len(s.program.command)-2]
 		timeout := "-test.timeout=30m"
 		if s.class == background { // most of its time is spent waiting for the other jobs
-			timeout = "-test.timeout=80m"
+			timeout = "-test.timeout=45m"
 		}
 		command := []string{program, "-test.v", "-test.paniconexit0", timeout, selection}
 		if s.class == timed && !s.named {

@@ -137,7 +137,7 @@ func packagesWith(dir, test string) (packages []string, err error) {
 }
 
 func (t tree) test(ctx context.Context, test string, args ...string) (finding, error) {
-	out, err := t.goCommand(ctx, "test", append([]string{"-vet=off", "-count=1", "-v", "-run", "^(" + test + ")$"}, args...)...).CombinedOutput()
+	out, err := t.goCommand(ctx, "test", append([]string{"-vet=off", "-count=1", "-timeout=45m", "-v", "-run", "^(" + test + ")$"}, args...)...).CombinedOutput()
 	by := ""
 	if m := failedTest.FindSubmatch(out); m != nil {
 		by = string(m[1])
