@@ -115,6 +115,15 @@ func (f *failovers) vouch() error {
 	return f.vouchAt(f.checked.Load())
 }
 
+// vouchForDenial follows a read that has found no trace of a key that another store owns. The client may let the key commit on
+// that word. Unlike vouch it accepts a store that counts no failovers, since such a store may take part in keyed work.
+func (f *failovers) vouchForDenial() error {
+	if f.counted.Load() {
+		return f.vouch()
+	}
+	return f.vouchAt(f.cleared.Load())
+}
+
 // vouchAt follows a read, and fails unless the store is still the one that passed a check at the given count.
 func (f *failovers) vouchAt(passed uint64) error {
 	if f.now() == passed {

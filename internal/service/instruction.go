@@ -224,7 +224,16 @@ func (h *Host) keyClaims(service, key string) (first, record api.ClaimKey) {
 
 // recall returns the record of a key whose slot may have left, since a move leaves both claims here until they expire. Only the
 // first shard has that of a key from before the service had shards. It needs no fence, since it never calls a key free.
+// But if the owner has lost the key, our denial lets it commit again, so that needs a store that has been checked.
 func (h *Host) recall(ctx context.Context, work api.Work, service, key, client string) (kept []byte, found bool, err error) {
+	if kept, found, err = h.readRecord(ctx, work, service, key, client); found || err != nil {
+		return kept, found, err
+	}
+	return nil, false, h.p.failovers.vouchForDenial()
+}
+
+// readRecord looks for a key's record in both of the places that it may have.
+func (h *Host) readRecord(ctx context.Context, work api.Work, service, key, client string) (kept []byte, found bool, err error) {
 	first, record := h.keyClaims(service, key)
 	owner, found, err := work.Claim(ctx, first, nil)
 	if !found {

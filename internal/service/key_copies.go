@@ -59,10 +59,8 @@ func (h *Host) readKeyCopy(service string, c keyCopy) (id []byte, client string,
 			return kept[:n], string(kept[n:]), err
 		}
 	}
-	if err == nil && h.p.failovers.counted.Load() {
-		err = h.p.failovers.vouch()
-	} else if err == nil {
-		err = h.p.failovers.vouchAt(h.p.failovers.cleared.Load())
+	if err == nil {
+		err = h.p.failovers.vouchForDenial()
 	}
 	return nil, "", err
 }

@@ -19,7 +19,7 @@ With one group, a failover in mid-question let the standby deny the part once. T
 | The test of keys, `vouch` | It refuses every store that counts no failovers, and also waits for keys that are in doubt. |
 | An error in place of a wait | The client would say `ErrCannotTell`, which sends its caller to look at the data. A wait that is cut short says to wait again. |
 
-**The other requests,** from reading the code.
+**The other requests,** from reading the code. Only the former owner has a test.
 
 | request | before the check has ended |
 | --- | --- |
@@ -27,7 +27,7 @@ With one group, a failover in mid-question let the standby deny the part once. T
 | A step, a joined call, `keelwright lost` and `keelwright key` | They wait in `awaitCheck`. |
 | A key or a repair | It is not called free without `vouch`. |
 | A shard's table | It is refused. |
-| A key at a former owner | Nothing guards the denial itself. But the client has just read that shard's table, so a copy would have to start between the two questions. |
+| A key at a former owner | The first fix left this denial unguarded, since the client has just read that shard's table. But a failover between the two questions let a key commit twice, as a test then showed. It now follows the rule for a copy of a key (`vouchForDenial`). A key that is found is still given at once. |
 | A list of shards, or a short id's result | A denial gives only `ErrCannotTell` or *unknown*. |
 | What a pause asks | A store that counts its failovers objects. Any other says what it holds. A pause asks through a majority of every group, so that store's check would have to stall for the whole pause. It was not tried. |
 
@@ -35,4 +35,8 @@ With one group, a failover in mid-question let the standby deny the part once. T
 
 **Tests.** `TestAwaitCallsNoPartLostUntilItsStoreIsChecked`, `TestNoCopyOfAKeyIsDeniedUntilItsStoreIsChecked` and `TestAwaitTakesNoDenialFromAnUncheckedStandby`. Each failed three times in three without the fix.
 
-**Cost.** If a service starts while a group is away, `Await` waits for that group before it gives `ErrLost`, even where that is true. Each turn stores one more number, which was not timed.
+`TestALostKeyCommitsOnceThoughItsFormerOwnerFailsOver` applied a deposit twice without the former owner's guard. Its first form passed without the guard: the retry's work was at the former owner, which was therefore asked for a copy of the key too, and that question was guarded. No test has a stale copy start between the two questions, or shows a key wrongly called expired, which the same denial could cause.
+
+**Cost.** If a service starts while a group is away, `Await` waits for that group before it gives `ErrLost`, even where that is true. `cleared` follows `MayBegin`, so a true `ErrLost` also waits until a restored store's name is saved (with three acceptors, by all of them), and for the outcome of an earlier vote that is undecided.
+
+While a former owner is being checked, a try that has to ask it is *unknown*, even if its key is new. Each turn stores one more number, which was not timed.

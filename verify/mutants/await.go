@@ -12,6 +12,12 @@ var awaitBugs = []bug{
 		{service, "h.p.failovers.vouchAt(cleared) != nil", "h.p.failovers.vouchAt(cleared) != nil && false"},
 	}},
 	{"unchecked-store-denies-a-key-copy", "A store that may be a stale copy says that it has no copy of a key.", []edit{
-		{service, "err = h.p.failovers.vouchAt(h.p.failovers.cleared.Load())", "err = nil"},
+		{service, "return f.vouchAt(f.cleared.Load())", "return nil"},
+	}},
+	{"unchecked-standby-denies-a-part", "A store that fails over as it is asked tells Await that a part is lost.", []edit{
+		{service, "h.p.failovers.vouchAt(cleared) != nil", "cleared == unchecked"},
+	}},
+	{"unchecked-former-owner-denies-a-key", "A shard that had a key's slot says that it lacks the key, though it has just failed over.", []edit{
+		{service, "return nil, false, h.p.failovers.vouchForDenial()", "return nil, false, nil"},
 	}},
 }
