@@ -145,7 +145,7 @@ func (c *Client) Lookup(ctx context.Context, id ID) (Outcome, error) {
 // of [Client.Exec] and [Client.BeginWithResults]. Such a transaction has a value for every service, even if
 // it is empty. If one is gone, or a service does not confirm its part, the error is an [UnappliedError],
 // which tells [ErrLost] from [ErrCannotTell].
-// Before it gives [ErrLost], it waits until the service may take new work, which after a restore can need every acceptor to be up.
+// Before it gives [ErrLost], it waits until a majority of every group has checked the service's store.
 // A client with another name than the transaction's gets an [UnappliedError] in place of a result; see [WithSharedKeys].
 //
 // A service's name stands for all its shards that took part. That of a later shard, such as "billing.shard-1", stands for that one alone.

@@ -9,7 +9,7 @@ An outside search at `9d016a19` had a store that lacked commits take work in nin
 | a process | once |
 | --- | --- |
 | may finish a group's transactions | it is admitted, and has been through the record of that group's majority |
-| may begin new work, or call a part lost | that is so of every group, and no voted part that it lacks awaits its outcome |
+| may call a part lost, and once its name is saved may begin new work | that is so of every group, and no voted part that it lacks awaits its outcome |
 | has every key | the same holds of parts that were only shown, and again after each outage of its store |
 
 A mark leaves the record only once a later mark has followed it, and it covers no commit whose part is still held.

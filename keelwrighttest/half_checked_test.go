@@ -202,3 +202,33 @@ func TestNoCopyOfAKeyIsDeniedUntilItsStoreIsChecked(t *testing.T) {
 		t.Errorf("the key has committed, and a retry returned %v", err)
 	}
 }
+
+// Its name is saved only by every acceptor of three, and new work waits for that. Its check needs only a majority.
+func TestARestoredStoreCallsAPartLostWhileAnAcceptorIsAway(t *testing.T) {
+	t.Parallel()
+	cluster, store := keelwrighttest.New(t), newReplicated(t)
+	profile := cluster.ServiceProfile("vessel")
+	service := mustStart(t, profile, store)
+	cluster.Await("vessel")
+	store.stall()
+	id, err := cluster.Client().Commit(patiently(t), keelwright.Op{Service: "vessel"})
+	if err == nil {
+		_, err = cluster.Client().Await(patiently(t), id, "vessel")
+	}
+	if service.Close(); err != nil {
+		t.Fatal(err)
+	}
+
+	cluster.StopAcceptor(2)
+	service, err = keelwright.Start(context.Background(), profile, store.standby, word.For(profile, store.standby, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer service.Close()
+	if _, err := cluster.Client().Await(patiently(t), id, "vessel"); !errors.Is(err, keelwright.ErrLost) {
+		t.Errorf("Await returned %v", err)
+	}
+	if service.Ready() == nil {
+		t.Error("the store takes work, so this test has not met an unsaved name")
+	}
+}

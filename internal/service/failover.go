@@ -89,7 +89,7 @@ func (p *Participant) noteChecked() {
 	if !f.mayBegin.Swap(may) && may && p.verdicts != nil {
 		p.verdicts.LacksNothing(p.host.Services)
 	}
-	if may { // after beginMending, since a repaired part is found only then
+	if p.machine.MayDeny() {
 		f.cleared.Store(f.told)
 	} else {
 		f.cleared.Store(unchecked)

@@ -11,7 +11,7 @@ With one group, a failover in mid-question let the standby deny the part once. T
 
 **Cause.** A process takes requests once it is admitted. Steps and keys wait for the rest of the check, and these two answers did not.
 
-**Fix.** Both denials need a store that may begin work, and has not failed over since (`cleared`, in `internal/service/failover.go`). Until then `Await` waits, and the retry's error is *unknown*. A store that has the part still confirms it at once.
+**Fix.** Both denials need a store that every group has checked (`MayDeny`), and has not failed over since (`cleared`, in `internal/service/failover.go`). Until then `Await` waits, and the retry's error is *unknown*. A store that has the part still confirms it at once.
 
 | option | why not |
 | --- | --- |
@@ -31,12 +31,15 @@ With one group, a failover in mid-question let the standby deny the part once. T
 | A list of shards, or a short id's result | A denial gives only `ErrCannotTell` or *unknown*. |
 | What a pause asks | A store that counts its failovers objects. Any other says what it holds. A pause asks through a majority of every group, so that store's check would have to stall for the whole pause. It was not tried. |
 
+**A regression, mended.** At `159c790f` a denial needed a store that may begin work, and so one whose name is saved. With one acceptor of three away, a restored store then never said `ErrLost`, as [a check from outside](../promises-at-159c790f.md#failures) showed.
+The name is not needed. A store with commits has been named, so any majority turns its rivals away, unless an operator has given it up. `TestARestoredStoreCallsAPartLostWhileAnAcceptorIsAway` failed before that change.
+
 **Wrong guess.** The first tests never let the second group in. It offered no epochs, so the client had no relay, and `Await` only waited. Yet that group, which was still joining, admitted the copy.
 
 **Tests.** `TestAwaitCallsNoPartLostUntilItsStoreIsChecked`, `TestNoCopyOfAKeyIsDeniedUntilItsStoreIsChecked` and `TestAwaitTakesNoDenialFromAnUncheckedStandby`. Each failed three times in three without the fix.
 
 `TestALostKeyCommitsOnceThoughItsFormerOwnerFailsOver` applied a deposit twice without the former owner's guard. Its first form passed without the guard: the retry's work was at the former owner, which was therefore asked for a copy of the key too, and that question was guarded. No test has a stale copy start between the two questions, or shows a key wrongly called expired, which the same denial could cause.
 
-**Cost.** If a service starts while a group is away, `Await` waits for that group before it gives `ErrLost`, even where that is true. `cleared` follows `MayBegin`, so a true `ErrLost` also waits until a restored store's name is saved (with three acceptors, by all of them), and for the outcome of an earlier vote that is undecided.
+**Cost.** If a service starts while a group is away, `Await` waits for that group before it gives `ErrLost`, even where that is true. It also waits for the outcome of an earlier vote that is undecided.
 
 While a former owner is being checked, a try that has to ask it is *unknown*, even if its key is new. Each turn stores one more number, which was not timed.

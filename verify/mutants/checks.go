@@ -64,7 +64,7 @@ var checks = []check{
 	{"repairs", []string{service, client}, false, goTest("verify/e2e/restore", "TestOnlyAListedPartIsAppliedAgain")},
 	{"keys of restored shards", []string{shardHost, service, client}, false, goTest("verify/e2e/shards", "TestALostKeyCommitsOnce.*")},
 	{"tags of parts", []string{service}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
-	{"unchecked stores", []string{service}, false, goTest("keelwrighttest", "Test.*UntilItsStoreIsChecked|TestAwaitTakesNoDenialFromAnUncheckedStandby")},
+	{"unchecked stores", []string{protocol, service}, false, goTest("keelwrighttest", "Test.*UntilItsStoreIsChecked|TestAwaitTakesNoDenialFromAnUncheckedStandby")},
 	{"failovers", []string{protocol}, false, goTest("keelwrighttest", "TestNoVoteFollowsAFailover.*")},
 	{"pauses", []string{pause}, false, goTest(pause, "TestAPauseHasNotHeld.*|TestEveryGroupThat.*|TestAPauseOutlivesIts.*")},
 	{"lab", []string{protocol, log, store}, true, runLab},
