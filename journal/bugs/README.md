@@ -1005,3 +1005,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [seeds-17003](seeds-17003-an-unchecked-store-denied-a-commit.md) | A store denied a commit before its check had ended | fixed |
 | [core-17004](core-17004-a-full-acceptor-is-sent-its-backlog-again.md) | A full acceptor is sent its backlog again in every round trip | open |
 | [disk-17005](disk-17005-a-quiet-archive-kept-dropped-lists.md) | A quiet archive kept lists that were dropped during their compaction | fixed |
+| [core-17006](core-17006-an-old-profile-knows-only-the-first-group.md) | A service whose profile lists only a dead group keeps the other groups' locks | open |
