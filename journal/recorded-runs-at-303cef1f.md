@@ -63,7 +63,7 @@ Six of the embedded ones had a part in MySQL. This looks like [record-7001](bugs
 
 Eight more runs at `9192646d` had one core each, or shared one, and are not counted above. No answer was wrong. Five held, including a restore of MySQL. Two were late, with a lock of 5.3 s and open work of 4 s, and one ran out of time.
 
-`TestAReplicaThatOutlivesARestoreKnowsOfIt` failed once on those busy cores, because the other replica stopped as one that had gone back in time. That was not traced.
+`TestAReplicaThatOutlivesARestoreKnowsOfIt` failed once on those busy cores, because the other replica stopped as one that had gone back in time. That was [core-17007](bugs/core-17007-an-outdated-mark-stopped-a-replica.md).
 
 ## The list beside a loaded MySQL
 

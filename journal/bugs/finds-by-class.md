@@ -33,13 +33,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | --- | --: | --: | --: | --: | --: |
 | wrong | 466 | 3 | 16 | 1 | 486 |
 | security | 57 | 3 | 2 | 0 | 62 |
-| stop | 123 | 29 | 1 | 0 | 153 |
+| stop | 124 | 29 | 1 | 0 | 154 |
 | late | 44 | 27 | 3 | 0 | 74 |
 | failure | 127 | 28 | 1 | 3 | 159 |
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 11 | 3 | 0 | 0 | 14 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 880 | 94 | 23 | 4 | 1001 |
+| total | 881 | 94 | 23 | 4 | 1002 |
 
 ## Filed since `3970b333`
 
@@ -47,10 +47,10 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | --- | --: | --: | --: | --: | --: | --: |
 | wrong | 29 | 1 | 5 | 0 | 35 | 18 |
 | security | 8 | 0 | 0 | 0 | 8 | 3 |
-| stop | 13 | 5 | 0 | 0 | 18 | 9 |
+| stop | 14 | 5 | 0 | 0 | 19 | 9 |
 | late | 4 | 4 | 0 | 0 | 8 | 1 |
 | failure | 14 | 5 | 0 | 0 | 19 | 11 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 4 | 2 | 0 | 0 | 6 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 80 | 17 | 5 | 0 | 102 | 46 |
+| total | 81 | 17 | 5 | 0 | 103 | 46 |

@@ -24,4 +24,7 @@ var restoreBugs = []bug{
 		{service, "entryKey(lost)); err != nil {", "entryKey(lost)); !listed || err != nil {"},
 		{service, "entry, err = entryToRepair(", "entry, _ = entryToRepair("},
 	}},
+	{"own-mark-is-outdated-without-a-word", "A replica whose store has lost its mark draws a new one, though no operator has accepted a loss.", []edit{
+		{protocol, "return p.sharing.admitted && view.Generation() > p.sharing.own.Generation", "return p.sharing.admitted && view.Generation() >= p.sharing.own.Generation"},
+	}},
 }

@@ -59,7 +59,7 @@ func (p *Participant) Rechecking() bool { return p.sharing != nil && p.sharing.r
 
 func (p *Participant) renewMark() {
 	s := p.sharing
-	if s.admitted {
+	if s.admitted && !p.isOutdated() {
 		s.former = s.own.Floor()
 	}
 	s.renewing = false
