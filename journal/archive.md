@@ -53,10 +53,10 @@ between, and every few flushes rewrote the whole archive. Five minutes of retent
 | --- | --: | --: |
 | everything | 86,333 MB, and rising as the square | not run that far |
 | 64 MB, Pebble's default | 5,080 MB | up to 1,983 MB |
-| **16 MB** | 5,906 MB | up to 1,992 MB |
+| 16 MB | 5,906 MB | up to 1,992 MB |
 
 Once lists were being dropped, 16 MB wrote less than 64. It came to 4.6 bytes for each byte put over seven hours, or about 2 MB/s.
-`BenchmarkRetention` now gives 2.25 and 1.09.
+`BenchmarkRetention` then gave 2.25 and 1.09. That level has since become **4 MB**, for [disk-17005](bugs/disk-17005-a-quiet-archive-kept-dropped-lists.md), which has those figures.
 
 **The creep was malloc's.** With cgo, Pebble keeps its cache outside Go's heap, and once lists began to be read, the blocks that it
 cached left glibc's arenas full of holes. Resident MB, with five minutes of retention:

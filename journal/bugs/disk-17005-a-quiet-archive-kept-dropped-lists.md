@@ -19,6 +19,9 @@ The table has the megabytes written, in memory, with one flush for 15 epochs. Th
 | One; 8 MB | 541 | 2,701 | 1,430 | 3,314 | 0.8 MB |
 | **One; 4 MB** | 391 | 1,966 | 1,450 | 1,845 | 1.5 MB |
 
-So it writes about 40% more where a flush has 10 MB, and 37 to 55% less in the others. We did not try a manual compaction after each drop, which would rewrite the tables at both ends of every series.
+So it writes about 40% more where a flush has 10 MB, and 37 to 55% less in the others.
+For 150 minutes at [a server's pace](../archive.md#hours-at-a-servers-pace), with 1,800 MB retained, it wrote 11,932 MB where it had written 16,155, and took at most 1,835 MB where it had taken 2,030. In the last hour of that it wrote more: 5,506 MB against 4,244.
+
+We did not try a manual compaction after each drop, which would rewrite the tables at both ends of every series.
 
 **Test.** `TestListsThatAreDroppedDuringTheirCompactionAreFreed` failed five times in five before, and passed 100 times after. `TestDiskLevelsOff` is unchanged.

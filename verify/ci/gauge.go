@@ -9,7 +9,7 @@ import (
 const (
 	// mostBusy is the share of the machine in use above which no test with deadlines starts. The rest is for
 	// their bursts, and for a new job's load, which takes some seconds to show.
-	mostBusy = 0.7
+	mostBusy = 0.8
 	// gaugeInterval is also the least time between the starts of two such tests.
 	gaugeInterval = 500 * time.Millisecond
 	// smoothing is the weight of the latest interval.
