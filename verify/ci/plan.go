@@ -208,7 +208,7 @@ func (p *planner) suite(s suite, tests, elsewhere []string) {
 		if s.class == timed && !s.named {
 			command = append(command, fmt.Sprint("-test.cpu=", 2*atOnce), fmt.Sprint("-test.parallel=", atOnce))
 		} else if s.class == quiet { // under the race detector, each of the lab's runs keeps about three cores busy
-			command = append(command, fmt.Sprint("-test.parallel=", max(atOnce, p.cores/4)))
+			command = append(command, fmt.Sprint("-test.parallel=", max(2, p.cores/4)))
 		}
 		if s.onMySQL {
 			command = slices.Concat([]string{absolute("scripts/job"), "if_mysql", s.dir}, command, []string{"-mysql"})
