@@ -51,3 +51,30 @@ At `eeac4438` the probes got 364 false `ErrLost` from `Await`, and 63 refusals o
 - The lab's zones at full rate, `coordinator-dies`, `blackout-old-five`, `reshard`, `overload`, `slow-participant`, `hiccups`, `fleet`, spares and the long runs. `zone-dies` was stopped as it began, to make time for the runs of `eeac4438`.
 - Restores of stores at full rate: the probes ran at about 560 transactions a second.
 - An archive of gigabytes, or its disks beside those of `eeac4438`. The tables that were upgraded came to 2.5 MB.
+
+## Again at e61c6455
+
+**Question.** Do the promises still hold from outside after the three later fixes, and is failure 1 mended? The lab at full rate again needs one machine of 32 cores.
+
+**Answer.** No answer was wrong, and no commit was lost. Failure 1 is mended: with the same seed and the acceptor away, `Await` gave `ErrLost` within 0.5 s.
+A retry whose lost key was at the restored store itself is still *unknown* until that acceptor returns, like any new work there.
+
+| what | runs | passed | size | the host took |
+| --- | --: | --: | --- | --- |
+| The probes, seven with their earlier seeds | 14 | 8 | 461,288 transactions | 16% to 22% in ten, else 2% |
+| The audit's restores, copies, emptied stores, keys and shards, nine on PostgreSQL | 36 | 36 | 900,290 transactions, locks within 3.4 s | 9% to 21% in four, else up to 6% |
+| The lab at 30,000 a second: `machine-dies`, `blackout`, `old-disk` and `zone-dies` | 4 | 4 | 6,905,034 bookings, settled within 1.23 s | 4% to 12% |
+| The simulator's restores and rivals, with odd, even and resized groups | 3,000 | 2,999 | 500 seeds from 96,170,001 within each of six ranges | up to 6% |
+
+All 5,063 of the probes' calls of `Await` agreed with the ledgers, and none of their 2,508 keyed retries ran again or was refused. The audit counted waits of open-21 (387) and core-14 (63).
+
+- **Seed 13096170210: a store began work though no wide quorum had its confirmed name.** It has the same fingerprint at `159c790f` and `eeac4438`, and no issue names it. No outcome was wrong when the oracle stopped the run.
+  A thief claimed the right store's identity in generation 20, 0.2 ms before that store confirmed generation 1. Four acceptors of six kept the offer and dropped the confirmation, but saved the store's serving mark, which is all that `unsavedIn` asks for. An offer is not passed on. Whether a second store could then take the name was not tried.
+- **Failure 4 came 11 times,** in the six probes that failed.
+- **Failure 5 came 14 times,** in both runs that chose the original (seeds 2720745575 and 2402367405). Each time the copy had learned of the commit before the call returned, and the original applied it on its return.
+- **`sql-replicas`, `sql-unplugged` and `sql-database-outage` failed at their start,** since the machine had no MariaDB. They are not in the table.
+
+**From reading the fixes.** No wrong answer was found. An `ErrLost` from a store whose name is not yet saved rests on the operator's word that the original stays stopped.
+A replica that sees a failover, and hears of the word only after drawing its new mark, still seems to stop for its earlier one, since `isOutdated` needs it to be admitted. That is safe, and was not run.
+
+**Not covered.** No run aimed at core-17007's order of events, or at a former owner that fails over between two questions. Failures 2 and 3, upgrades, MySQL, MariaDB and restores at full rate were not run.
