@@ -42,3 +42,31 @@ func TestAReplicaThatHasHeardOfAWordIsNotStoppedByItsEarlierMark(t *testing.T) {
 		})
 	}
 }
+
+// The acceptors know of every count in the controls above. Here only the replica itself can see the loss.
+func TestAReplicaThatHasHeardOfNoWordIsStoppedByACountThatItNeverPosted(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		c, data := afterADeath(1)
+		n := c.serveVolume(data, 0)
+		c.heal()
+		c.run(time.Second)
+		c.isolate(n)
+		standby := maps.Clone(data)
+		for ; maps.Equal(standby, data) && c.now < time.Minute; c.now += 10 * time.Millisecond {
+			n.step()
+		}
+		if lost {
+			n.volume = standby
+		}
+		p := n.Machine.(*participant.Participant)
+		p.FailedOver()
+		for range 10 {
+			n.step()
+		}
+		c.runReaching(10*time.Second, c.acceptors)
+		if p.MayBegin() == lost {
+			t.Errorf("whether the count was lost is %t, and so is whether the replica may work", lost)
+		}
+	}
+}

@@ -10,6 +10,7 @@ If its connection came back first, that counted as a failover, so it looked for 
 **Wrong guess.** We had thought that the test let the replica write a mark before cutting it off. That is so, but it is no fault of the test.
 
 **Fix.** A mark of an earlier generation binds no store, whichever comes first (`isOutdated`). Each case now does what the other order of the same events already did, so the model is unchanged.
-A replica that reaches the restored store before it has heard of the word still stops.
+A replica that reaches the restored store, or sees a failover, before it has heard of the word still stops.
 
-**Test.** `TestAReplicaThatHasHeardOfAWordIsNotStoppedByItsEarlierMark` failed both cases before. Its controls catch the planted bug `own-mark-is-outdated-without-a-word`. The first test is unchanged.
+**Test.** `TestAReplicaThatHasHeardOfAWordIsNotStoppedByItsEarlierMark` failed both cases before. The first test is unchanged.
+The controls missed the planted bug `own-mark-is-outdated-without-a-word`, since the acceptors also knew of the lost count. `TestAReplicaThatHasHeardOfNoWordIsStoppedByACountThatItNeverPosted` catches it.
