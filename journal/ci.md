@@ -54,13 +54,42 @@ At `832a2110`, CI's own machine took 39 minutes and 52,000 s of CPU, twice ours,
 | The archive's disk | It passed eight times, so its cause is **not traced.** It gives compactions ten seconds. |
 | Java's `LoadTest` | Too few of its bookings committed. Its books were whole. |
 
-Jobs without deadlines now go first. The others get at least two cores each, and beyond half of the machine one starts only while it is measured to be under 55% busy. That gives up the quarter of an hour for a run that passes. The last lines of a run now have each failed job's last complaint.
+Jobs without deadlines then went first. The others got at least two cores each, and beyond half of the machine one started only while it was measured to be under 55% busy. That gave up the quarter of an hour for a run that passes. The last lines of a run now have each failed job's last complaint.
 
 | commit | minutes | CPU, s | result |
 | --- | --: | --: | --- |
 | `b2ac04dc` | 36 | 22,933 | Other work kept the machine busy. No test missed a deadline. Three jobs failed: two planted bugs had been hidden, a page was missing, and we had trimmed the build cache under one. |
 | `f3ff2e72` | 25 | 21,161 | One test failed, beside some other work. It copied a running store while its log renamed a file, and the half-made copy failed every later try. It now begins again. |
 | `8356ba31` | 21.6 | 22,087 | All 406 jobs passed. |
+
+## On eight cores
+
+CI then moved to eight cores, with the same 90 minutes. Every test, seed and planted bug still runs, under the same limits.
+
+By the recorded times the old rules needed about 100 minutes. The timed jobs waited for the idle ones, since the gauge counted those, and then only four fitted at two cores each.
+
+| change | what it gains by itself |
+| --- | --- |
+| Idle jobs run beside the timed ones, and the gauge leaves them out. | Their 6,100 s of CPU were 13 minutes of the whole machine. Eight busy cores slowed one test by a quarter. |
+| A timed job gets 1.25 cores for each that it uses, and at least 1.1. The audit keeps two, and the libraries have three for six. One starts under 80% busy. | The timed jobs used 3.5 cores with 1.5, 1.25 and 55%, and 4.5 with 70%. |
+| A timed job's compilers run at a lower priority. | Not measured. It keeps a build from starving another test's cluster. |
+| MySQL's first files are made once, and copied. | 0.2 s of CPU for each server, where it took 2.3. |
+| Planted bugs' tests are built without inlining. | 5.6 s of CPU for a build, where it took 9. The longest transcripts then take 9 s for 6. With no optimizing at all the build was no quicker, and they took 15. |
+| Test programs have no debugging data, and builds collect garbage less often. | Not measured. |
+| The lab runs two of its tests at once. | It is slower, and gives each four cores, as on the larger machine. |
+
+An idle test may now take 45 minutes, since it mostly waits. The cost of a fuller machine is that a planted bug in real time is likelier to be "caught" by a missed deadline.
+
+| commit | minutes | result |
+| --- | --: | --- |
+| `eeac4438`, on CI's 32 cores | 29 | One job of 421 failed: [disk-17005](bugs/disk-17005-a-quiet-archive-kept-dropped-lists.md), which we had put down to a slow machine. |
+| The first change, with 55% | 25, of about 76 | Stopped. TypeScript's test of a forgotten await failed. Its call also had a malformed path, which the agent could report first, so it now has a proper one. A second reader found it as strict. |
+| `159c790f`, with 70% | 50, of about 72 | Stopped, with other work beside it. One job of 313 failed: [core-17007](bugs/core-17007-an-outdated-mark-stopped-a-replica.md). |
+| The quiet jobs alone, three of the lab's runs at once | 9 | `TestSparesTakeSeatsUnderLoad` saw no seat change hands, in a minute of which the host took 40%. Members count no silence while they are stalled, so we suspect that, but did not trace it. With 1.7 cores a run it passed six times in six, and with 0.6 it failed in other ways. |
+| `e61c6455`, with 80% | 63.4 | 420 jobs of 421 passed, on 23,001 s of CPU. Nothing caught a new planted bug, which [has a test now](bugs/core-17007-an-outdated-mark-stopped-a-replica.md). That bug, the new test, the linters and the checks of the documents were then run by themselves. |
+
+That run found most of its dependencies compiled. With an empty cache the builds take about two minutes more.
+One test of the link takes 200 s of CPU, and that turned out to be [core-17004](bugs/core-17004-a-full-acceptor-is-sent-its-backlog-again.md).
 
 ## Left to try
 
@@ -69,9 +98,9 @@ Jobs without deadlines now go first. The others get at least two cores each, and
 - Let the planted bugs' control reuse the simulator's own job.
 - Split the simulator's and the protocol's longest tests, which end last among the idle jobs.
 
-## The last checks of 0.2.0
+## The checks of `9192646d`
 
-No one whole run ended on the last product, `9192646d`. One was stopped while the host took a quarter of the CPU, after the lint, the protocol, the models, the simulator and the planted bugs in virtual time had passed.
+No one whole run ended on it. One was stopped while the host took a quarter of the CPU, after the lint, the protocol, the models, the simulator and the planted bugs in virtual time had passed.
 The lab, the quiet jobs, the other planted bugs, Python, `store/postgres`, restores, upgrades and the small packages were then run by themselves. Most of MySQL, the shards, the server, the agent and the audit's sample last passed at `7253b084`.
 
 Two tests failed while two runs shared the machine, and neither was changed.

@@ -239,3 +239,20 @@ These ran at their full length but **at 300 bookings a second, on a busy shared 
 | `six-minutes-away` | 0 | 180,007 | 955 | 0 |
 | `zone-stays-away` | 98,994 | 171,667 | 315 | 0 |
 | `endurance` | 4,630 | 360,297 | 989 | 0 |
+
+## The main job again, at `159c790f`
+
+This followed [the archive's change](bugs/disk-17005-a-quiet-archive-kept-dropped-lists.md). *Old* is still `3970b333`. Each run lasted 40 s, and offered about 1,199,000 bookings. None broke a promise.
+
+| machine | round | old: failed | p99 | CPU, µs | stolen, % | new: failed | p99 | CPU, µs | stolen, % |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| first | warm-up | 488,179 | ∞ | 625 | 47.2 | 214,007 | ∞ | 640 | 36.4 |
+| first | 1 | 578,665 | ∞ | 587 | 47.8 | 408,423 | ∞ | 592 | 43.0 |
+| first | 2 | 187,969 | ∞ | 636 | 36.0 | 317,261 | ∞ | 615 | 40.9 |
+| first | 3 | 50,671 | ∞ | 684 | 23.4 | 196,346 | ∞ | 623 | 37.9 |
+| second | warm-up | 408 | 851.5 | 766 | 9.4 | 0 | 21.4 | 772 | 8.6 |
+| second | 1 | 0 | 24.9 | 794 | 2.8 | 0 | 13.6 | 807 | 0.8 |
+| second | 2 | 0 | 18.7 | 819 | 0.2 | 0 | 12.3 | 805 | 0.2 |
+| second | 3 | 0 | 18.0 | 824 | 0.1 | 0 | 11.4 | 800 | 0.1 |
+
+On a quiet host that is what `303cef1f` gave.

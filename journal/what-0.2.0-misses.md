@@ -11,5 +11,5 @@
 | Scale | `fleet` breaks P4 at its full rate. A million bookings a second was not run. | [Home groups](home-groups.md) |
 | Frameworks | Spring Boot could not be had, so only Spring 4.3 with Hibernate 3.6 is tested. | |
 | Plain code | The moves of shards, pauses and some replies to steps still compare English sentences. The guesses from stacks remain. | |
-| CI in 15 minutes | It takes 22 to 23. | [Less work](ci.md#left-to-try) |
+| CI in 15 minutes | It took 22 to 29 on 32 cores, and takes [over an hour on eight](ci.md#on-eight-cores). | [Less work](ci.md#left-to-try) |
 | A whole check of the last commit | Only part of [the audit](audit-findings.md) and of [the lab's scenarios](runs-at-303cef1f.md) ran on it. Some open bugs have no marked test. | The audit needs 26 cores of its own for over an hour. |

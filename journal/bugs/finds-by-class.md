@@ -32,25 +32,25 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
 | wrong | 466 | 3 | 16 | 1 | 486 |
-| security | 57 | 3 | 2 | 0 | 62 |
+| security | 57 | 4 | 2 | 0 | 63 |
 | stop | 124 | 29 | 1 | 0 | 154 |
 | late | 44 | 27 | 3 | 0 | 74 |
 | failure | 127 | 28 | 1 | 3 | 159 |
 | report | 31 | 1 | 0 | 0 | 32 |
 | cost | 11 | 3 | 0 | 0 | 14 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 881 | 94 | 23 | 4 | 1002 |
+| total | 881 | 95 | 23 | 4 | 1003 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
 | wrong | 29 | 1 | 5 | 0 | 35 | 18 |
-| security | 8 | 0 | 0 | 0 | 8 | 3 |
+| security | 8 | 1 | 0 | 0 | 9 | 4 |
 | stop | 14 | 5 | 0 | 0 | 19 | 9 |
 | late | 4 | 4 | 0 | 0 | 8 | 1 |
 | failure | 14 | 5 | 0 | 0 | 19 | 11 |
 | report | 8 | 0 | 0 | 0 | 8 | 4 |
 | cost | 4 | 2 | 0 | 0 | 6 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 81 | 17 | 5 | 0 | 103 | 46 |
+| total | 81 | 18 | 5 | 0 | 104 | 47 |
