@@ -10,11 +10,17 @@ import (
 	"github.com/keelwright/keelwright/internal/wire"
 )
 
-// Protocol is what a node offers in its handshakes. Release 3970b333 offers nothing, and speaks version 5.
-const Protocol = "keelwright/6"
+// A node offers these in its handshakes. Release 3970b333 offers nothing, and speaks version 5.
+const (
+	Protocol        = "keelwright/7"
+	EarlierProtocol = "keelwright/6"
+)
 
 func (n *Node) versionOf(p transport.Peer) protocol.Version {
-	if n.Endpoint.Protocol(p) == Protocol {
+	switch n.Endpoint.Protocol(p) {
+	case Protocol:
+		return protocol.Version7
+	case EarlierProtocol:
 		return protocol.Version6
 	}
 	return protocol.Version5

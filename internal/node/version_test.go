@@ -48,16 +48,18 @@ func receive[T any](t *testing.T, from <-chan T) (v T) {
 func TestBothEndsAgreeOnTheLatestVersionThatTheyShare(t *testing.T) {
 	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
 	server := config.NewKeyring(must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"})), time.Now)
-	ours, later := []string{Protocol}, []string{"keelwright/7", Protocol}
+	ours, earlier, later := []string{Protocol, EarlierProtocol}, []string{EarlierProtocol}, []string{"keelwright/8", Protocol}
 	for name, c := range map[string]struct {
 		listener, dialer []string
 		want             protocol.Version
 	}{
-		"this release":        {ours, ours, protocol.Version6},
+		"this release":        {ours, ours, protocol.Version7},
 		"an earlier dialer":   {ours, nil, protocol.Version5},
 		"an earlier listener": {nil, ours, protocol.Version5},
-		"a later dialer":      {ours, later, protocol.Version6},
-		"a later listener":    {later, ours, protocol.Version6},
+		"a released dialer":   {ours, earlier, protocol.Version6},
+		"a released listener": {earlier, ours, protocol.Version6},
+		"a later dialer":      {ours, later, protocol.Version7},
+		"a later listener":    {later, ours, protocol.Version7},
 	} {
 		acceptor, atAcceptor := nodeOffering(server.TLS(), true, c.listener...)
 		client, atClient := nodeOffering(must(authority.Client("c")).TLS(), false, c.dialer...)

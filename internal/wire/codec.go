@@ -12,11 +12,11 @@ import (
 type codec struct {
 	buf      []byte
 	reading  bool
-	v5       bool // see v5.go
-	lossy    bool // version 5 had no room for something that was written
-	retired  bool // the reader has failed because the sender is too old
-	optional bool // the reader is in [codec.added]
-	saving   bool // what is written goes to disk
+	version  protocol.Version // or 0 for the latest
+	lossy    bool             // the version had no room for something that was written
+	retired  bool             // the reader has failed because the sender is too old
+	optional bool             // the reader is in [codec.added]
+	saving   bool             // what is written goes to disk
 	failed   bool
 	names    map[string]interned
 	lastName string

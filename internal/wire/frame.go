@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // A frame is a length and then that many bytes of fields, so that a reader can skip those that it does not know.
@@ -35,10 +37,10 @@ func (c *codec) leaveFrame(rest []byte) {
 // added writes or reads fields that version 5 lacks. It goes at the end of a message, or of an item in one.
 //
 // A field that the writer did not know is read as zero, so zero must mean what an earlier build would have meant,
-// and must be written as zero bytes. A further field goes at the end of the same function. None may be a [codec.id].
+// and must be written as zero bytes. None may be a [codec.id].
 func (c *codec) added(fields func()) {
 	switch {
-	case c.v5:
+	case c.v5():
 		c.leaveOut(fields)
 	case !c.reading:
 		at := c.openFrame()
@@ -50,6 +52,17 @@ func (c *codec) added(fields func()) {
 		fields()
 		c.optional = outer
 		c.leaveFrame(rest)
+	}
+}
+
+// since writes or reads fields that a version has added, anywhere in a message. In an earlier version they are left
+// out, and read as zero. So zero must mean what that version meant, and must be written as zero bytes. None may be a
+// [codec.id].
+func (c *codec) since(v protocol.Version, fields func()) {
+	if c.version == 0 || c.version >= v {
+		fields()
+	} else {
+		c.leaveOut(fields)
 	}
 }
 

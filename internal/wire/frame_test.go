@@ -41,10 +41,29 @@ func TestAnAddedFieldIsZeroUnlessBothEndsKnowIt(t *testing.T) {
 		}
 	}
 	for i, n := range seen {
-		out := codec{v5: true}
+		out := codec{version: protocol.Version5}
 		n.fields(&out, 2)
 		if string(out.buf) != "\x01\x02" || out.lossy != (i > 0) {
 			t.Errorf("in version 5, %+v is %x, with a loss: %t", n, out.buf, out.lossy)
+		}
+	}
+}
+
+func TestAFieldOfALaterVersionIsLeftOutOfAnEarlierOne(t *testing.T) {
+	fields := func(c *codec, n *note) {
+		uvarint(c, &n.First)
+		c.since(protocol.Version7, func() { c.name(&n.Name) })
+		uvarint(c, &n.Last)
+	}
+	for _, name := range []string{"", "port"} {
+		for v, want := range map[protocol.Version]string{protocol.Version5: "", protocol.Version6: "", protocol.Version7: name} {
+			out := codec{version: v}
+			fields(&out, &note{First: 1, Last: 2, Name: name})
+			in, got := codec{buf: out.buf, reading: true, version: v}, note{}
+			fields(&in, &got)
+			if in.failed || len(in.buf) > 0 || got != (note{First: 1, Last: 2, Name: want}) || out.lossy != (want != name) {
+				t.Errorf("in version %d, %q is read as %+v, with a loss: %t", v, name, got, out.lossy)
+			}
 		}
 	}
 }

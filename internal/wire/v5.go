@@ -18,13 +18,10 @@ func (c *codec) encode5(m protocol.Message) {
 		c.runAsProposals(run)
 		return
 	}
-	before := c.end()
-	c.encode(c.to5(m))
-	if c.buf[c.tagAt]&^tagFlags == tagLong && c.buf[c.tagAt+1] > lastTagOf5 {
-		c.truncate(before)
-		c.lossy = true
-	}
+	c.encodeUpTo(lastTagOf5, c.to5(m))
 }
+
+func (c *codec) v5() bool { return c.version == protocol.Version5 }
 
 // Version 5 has some messages as a Request or a Response that names no service, and tells those apart by these tags.
 const (
@@ -57,7 +54,7 @@ func (c *codec) to5(m protocol.Message) protocol.Message {
 	case protocol.TelemetryWanted:
 		return protocol.Response{Tag: telemetryTag5}
 	case protocol.Telemetry:
-		body := codec{v5: true}
+		body := codec{version: protocol.Version5}
 		body.telemetry(&m)
 		c.lossy = c.lossy || body.lossy
 		return protocol.Response{Tag: telemetryTag5, Body: body.buf}
@@ -102,7 +99,7 @@ func (c *codec) fromResponse5(tag uint64, body []byte) protocol.Message {
 	case tag == telemetryTag5 && len(body) == 0:
 		return protocol.TelemetryWanted{}
 	case tag == telemetryTag5:
-		in := codec{buf: body, reading: true, v5: true, names: c.names}
+		in := codec{buf: body, reading: true, version: protocol.Version5, names: c.names}
 		report := read(&in, (*codec).telemetry)
 		c.require(!in.failed)
 		return report
@@ -121,7 +118,7 @@ func (c *codec) fromResponse5(tag uint64, body []byte) protocol.Message {
 // causeOut returns a cause and its reason as they are written.
 func (c *codec) causeOut(cause protocol.Cause, reason string) (protocol.Cause, string) {
 	switch {
-	case !c.v5 || cause <= protocol.Invalid:
+	case !c.v5() || cause <= protocol.Invalid:
 		return cause, reason
 	case cause == protocol.Paused:
 		return protocol.Busy, paused5
@@ -135,15 +132,15 @@ func (c *codec) causeOut(cause protocol.Cause, reason string) (protocol.Cause, s
 // causeIn is the inverse of [codec.causeOut].
 func (c *codec) causeIn(cause protocol.Cause, reason string) protocol.Cause {
 	switch {
-	case c.v5 && cause == protocol.Busy && reason == paused5:
+	case c.v5() && cause == protocol.Busy && reason == paused5:
 		return protocol.Paused
-	case c.v5 && cause == protocol.Invalid && reason == noKey5:
+	case c.v5() && cause == protocol.Invalid && reason == noKey5:
 		return protocol.NoKey
 	}
 	return cause
 }
 
-// leaveOut takes the place of [codec.added].
+// leaveOut takes the place of fields that the version lacks.
 func (c *codec) leaveOut(fields func()) {
 	if c.reading {
 		return

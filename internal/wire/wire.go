@@ -21,11 +21,12 @@
 // [protocol.Identity.Speaks] tells a machine which. A record is written in the oldest version that has room for it, so
 // an earlier release can read a disk until something is saved that it would misunderstand. v5.go has version 5.
 //
-// To add a field, put it in [codec.added]. To add a message, give it a tag. Never carry a fact in another's field.
+// To add a field, put it in [codec.since]. To add a message, give it a tag, after the last. Never carry a fact in another's field.
 // Once a version is released, anything that a peer must not pass over, or that is saved, takes a new one.
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -44,21 +45,23 @@ var (
 
 // An Encoder builds one envelope at a time. The zero value is ready to use, and writes the latest version.
 type Encoder struct {
-	c  codec
-	v5 bool
+	c       codec
+	version protocol.Version
 }
 
 // SetVersion chooses the version of the envelopes. It is called between them.
 func (e *Encoder) SetVersion(v protocol.Version) {
-	e.v5 = v == protocol.Version5
-	e.c.v5 = e.v5
+	e.version, e.c.version = v, v
 }
 
 // Add appends a message to the envelope, or as much of it as the version has room for.
 func (e *Encoder) Add(m protocol.Message) {
-	if e.c.v5 {
+	switch e.c.version {
+	case protocol.Version5:
 		e.c.encode5(m)
-	} else {
+	case protocol.Version6:
+		e.c.encodeUpTo(lastTagOf6, m)
+	default:
 		e.c.encode(m)
 	}
 }
@@ -66,11 +69,11 @@ func (e *Encoder) Add(m protocol.Message) {
 // AddRecord makes an empty envelope a record of one message, in the oldest version that has room for that. It keeps
 // only what is [protocol.Why.Public] of each explanation.
 func (e *Encoder) AddRecord(m protocol.Message) {
-	e.c = codec{buf: e.c.buf[:0], saving: true, v5: true}
-	e.Add(m)
-	if e.c.lossy {
-		e.c = codec{buf: e.c.buf[:0], saving: true}
-		e.Add(m)
+	for v := protocol.OldestVersion; v <= protocol.LatestVersion; v++ {
+		e.c = codec{buf: e.c.buf[:0], saving: true, version: v}
+		if e.Add(m); !e.c.lossy {
+			return
+		}
 	}
 }
 
@@ -90,9 +93,9 @@ func (e *Encoder) AddWithin(m protocol.Message, limit int) bool {
 
 // Finish appends the envelope to dst and starts a new one.
 func (e *Encoder) Finish(dst []byte) []byte {
-	dst = append(dst, e.c.version())
+	dst = append(dst, e.c.firstByte())
 	dst = append(dst, e.c.buf...)
-	e.c = codec{buf: e.c.buf[:0], v5: e.v5}
+	e.c = codec{buf: e.c.buf[:0], version: e.version}
 	if cap(e.c.buf) > maxKeptBytes {
 		e.c.buf = nil
 	}
@@ -133,7 +136,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 		c.names = map[string]interned{}
 	}
 	*c = codec{buf: envelope[1:], reading: true, names: c.names, lastName: c.lastName, maxItems: maxItems}
-	c.v5 = VersionOf(envelope) == protocol.Version5
+	c.version = VersionOf(envelope)
 	for len(c.buf) > 0 {
 		var (
 			m        protocol.Message
@@ -147,7 +150,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			c.prepare(&prepare)
 		case tag == tagDecision && d.OnDecision != nil:
 			c.decision(&decision)
-		case c.v5:
+		case c.v5():
 			m = c.from5(c.decode(tag))
 		case tag == tagVote && d.OnVote != nil:
 			c.vote(&vote)
@@ -177,13 +180,12 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 // EncodeList encodes a closed list for the archive. Like a record, it is in the oldest version that has room for it.
 func EncodeList(list protocol.List) []byte {
 	size := len(protocol.Digest{})*len(list.Committed) + 8*len(list.Services) + 16
-	c := codec{buf: make([]byte, 1, size), v5: true}
-	c.list(&list)
-	if c.lossy {
-		c = codec{buf: c.buf[:1]}
+	c := codec{buf: make([]byte, 1, size), lossy: true}
+	for v := protocol.OldestVersion; c.lossy; v++ {
+		c = codec{buf: c.buf[:1], version: v}
 		c.list(&list)
 	}
-	c.buf[0] = c.version()
+	c.buf[0] = c.firstByte()
 	return c.buf
 }
 
@@ -192,7 +194,7 @@ func (d *Decoder) DecodeList(blob []byte) (list protocol.List, err error) {
 	if err := checkVersion(blob); err != nil {
 		return list, err
 	}
-	c := codec{buf: blob[1:], reading: true, names: d.c.names, v5: VersionOf(blob) == protocol.Version5}
+	c := codec{buf: blob[1:], reading: true, names: d.c.names, version: VersionOf(blob)}
 	if c.list(&list); c.failed || len(c.buf) > 0 {
 		return protocol.List{}, ErrMalformed
 	}
@@ -209,12 +211,7 @@ func (c *codec) err() error {
 // VersionOf returns the version of an envelope, a record or a list.
 func VersionOf(encoded []byte) protocol.Version { return protocol.Version(encoded[0]) }
 
-func (c *codec) version() byte {
-	if c.v5 {
-		return byte(protocol.Version5)
-	}
-	return byte(protocol.LatestVersion)
-}
+func (c *codec) firstByte() byte { return byte(cmp.Or(c.version, protocol.LatestVersion)) }
 
 func checkVersion(b []byte) error {
 	if len(b) == 0 {
