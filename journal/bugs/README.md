@@ -1008,3 +1008,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-17006](core-17006-an-old-profile-knows-only-the-first-group.md) | A service whose profile lists only a dead group keeps the other groups' locks | open |
 | [core-17007](core-17007-an-outdated-mark-stopped-a-replica.md) | A replica that had heard of an accepted loss could still stop for its earlier mark | fixed |
 | [seeds-17008](seeds-17008-a-thiefs-offer-hid-a-stores-name.md) | A thief's offer kept a store's name from being saved, and the store began work | open |
+| [lead-28009](lead-28009-a-directory-that-could-not-be-locked.md) | Where `flock` failed, a second `Open` destroyed an embedded store | fixed |

@@ -4,7 +4,7 @@
 
 **Cause.** Only Pebble's lock kept out a second `Open`. It compares names, and a process may take an `fcntl` lock twice. The second `Open` dropped the segment that the first was writing.
 
-**Fix.** `Open` takes `flock` on the directory (`store/embedded/directory.go`). That lock also survives a copy of the files that the process makes itself. Where a file system has no `flock` for a directory, as NFS may not, only Pebble's lock is left.
+**Fix.** `Open` takes `flock` on the directory (`store/embedded/directory.go`). That lock also survives a copy of the files that the process makes itself. Where a file system has no `flock` for a directory, as NFS may not, only Pebble's lock was left, until [lead-28009](lead-28009-a-directory-that-could-not-be-locked.md).
 
 **Test.** `TestASecondOpenByAnotherNameIsRefused` (`store/embedded`).
 
