@@ -39,7 +39,7 @@ Every peer knows an acceptor by its certificate, and no CA is at hand.
 
 The layout names the machine in the low half of the generation, which only broke ties before. A field of its own would be dropped by an acceptor of `3970b333` in another group, whose copy of the same generation would then win wherever it came first. This way no profile, layout or message of the commit path changes.
 
-After enough moves no machine has the seat that a service's profile gives it. So a dial also accepts the machine that it expected, in any seat, as long as that is not known to have lost its own. Its word on the layout was taken before, too.
+After enough moves no machine has the seat that a service's profile gives it. So a dial also accepts the machine that it expected, in any seat, as long as that is not known to have lost its own. Its word on the layout was taken before, too. That at first held only for the machines of a first profile, which was [core-20001](bugs/core-20001-moved-machines-locked-out-every-new-process.md).
 
 A waiting spare has no session. It posts an offer to each member twice a second, over HTTPS. The members' own profiles say how long a silence takes, so a spare cannot hurry them.
 

@@ -96,14 +96,19 @@ func TestASpareTakesASeatAndTheMemberThatLostItBecomesOne(t *testing.T) {
 	c.commit(c.dialOnly("client.toml", 0))
 }
 
-// dialOnly leaves all but one acceptor out of a client's profile.
 func (c *fleet) dialOnly(profile string, acceptor int) *keelwright.Client {
+	return c.dial(c.listOnly(profile, acceptor))
+}
+
+// listOnly returns the path of a copy of a profile that leaves out all but one acceptor.
+func (c *fleet) listOnly(profile string, acceptor int) string {
 	seeded := must(config.Load(filepath.Join(c.dir, profile)))
 	seeded.Acceptors = seeded.Acceptors[acceptor:][:1]
-	if err := seeded.Save(filepath.Join(c.dir, "seeded.toml")); err != nil {
+	path := fmt.Sprintf("only-%d-%s", acceptor, strings.ReplaceAll(profile, "/", "-"))
+	if err := seeded.Save(filepath.Join(c.dir, path)); err != nil {
 		c.Fatal(err)
 	}
-	return c.dial("seeded.toml")
+	return path
 }
 
 func TestASpareJoinsALaterGroupWithAnExternalCertificateAndRetiresWithIt(t *testing.T) {
@@ -179,6 +184,38 @@ func TestAnAcceptorThatLostItsDiskAndItsProfileReturnsAtItsAddress(t *testing.T)
 	c.kill(3)
 	c.commit(c.dial("client.toml"))
 	c.mustStillBeCommitted(id)
+}
+
+// core-20001. The client's first profile is the control, since its entries name machines by their credentials.
+func TestAProfileThatListsSeatsFindsTheirMachinesInOthers(t *testing.T) {
+	c := newFleetWith(t, 4, "--spare-after 2s")
+	defer c.participate("yard.toml", nil)()
+	c.ok("issue spare " + c.spare[0] + withAuthority)
+	c.serveSpare(0, "")
+	c.kill(0)
+	c.awaitSeat(0, "spare-0-0")
+	c.serve(0, "")
+	c.kill(1)
+	c.awaitSeat(1, "acceptor-0")
+	c.serve(1, "")
+
+	// Any revocation writes those two seats into the folder's profiles. Both of their machines then move on.
+	c.ok("issue client trial yard" + withAuthority)
+	c.ok("revoke client/trial" + withAuthority)
+	c.kill(0)
+	c.awaitSeat(1, "acceptor-1")
+	c.serve(0, "")
+	c.kill(firstSpare)
+	c.awaitSeat(0, "acceptor-0")
+	c.serveSpare(0, "")
+	c.kill(2)
+	c.awaitSeat(2, "spare-0-0")
+
+	c.commit(c.dialOnly("client.toml", 1))
+	for seat := range 2 {
+		c.ok("status -p "+c.listOnly("c/admin.toml", seat), "4 of 4 acceptors are serving")
+		c.commit(c.dialOnly("c/client.toml", seat))
+	}
 }
 
 func TestASparesCredentialTakesNoSeatThatWasNotGiven(t *testing.T) {

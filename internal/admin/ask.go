@@ -16,7 +16,6 @@ import (
 	"strings"
 
 	"github.com/keelwright/keelwright/internal/config"
-	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -151,19 +150,19 @@ func (c *Client) withTimeout(ctx context.Context) (context.Context, context.Canc
 	return context.WithTimeout(ctx, c.Timeout)
 }
 
-func (c *Client) link(id uint16) *http.Transport {
+func (c *Client) link(name string) *http.Transport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.links == nil {
-		c.links = map[uint16]*http.Transport{}
+		c.links = map[string]*http.Transport{}
 	}
-	if c.links[id] == nil {
+	if c.links[name] == nil {
 		config := c.keyring.TLS()
-		config.ServerName = pki.AcceptorName(id)
+		config.ServerName = name
 		c.admitsOnlySeated(config)
-		c.links[id] = &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: requestTimeout / 2}
+		c.links[name] = &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: requestTimeout / 2}
 	}
-	return c.links[id]
+	return c.links[name]
 }
 
 func (c *Client) request(ctx context.Context, a config.Acceptor, path string, content []byte, into any) (from *x509.Certificate, _ error) {
@@ -177,7 +176,7 @@ func (c *Client) request(ctx context.Context, a config.Acceptor, path string, co
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.link(a.ID).RoundTrip(r)
+	response, err := c.link(a.ServerName()).RoundTrip(r)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, errors.New("no answer in time")
 	} else if err != nil {

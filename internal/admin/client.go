@@ -27,7 +27,7 @@ type Client struct {
 	mu      sync.Mutex
 	seeds   []config.Acceptor
 	layout  protocol.Layout
-	links   map[uint16]*http.Transport // by acceptor, since each must prove its own name
+	links   map[string]*http.Transport // by the name that each acceptor must prove
 	tellers []*teller
 
 	heardMajority atomic.Bool // in the last round

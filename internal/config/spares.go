@@ -105,13 +105,18 @@ func SeatOf(layout protocol.Layout, m pki.Machine) (Acceptor, bool) {
 
 // Admits reports whether to believe a peer's claim to a seat. It must be listed with that very generation.
 //
-// Or its credential is an acceptor's that is not known to have lost its own seat, whose word on the layout would be
-// taken anyway. So a profile goes on working when the machines that it lists have moved to other seats.
+// Or its machine is one that the list names, whose word on the layout would be taken anyway: one that was given a seat
+// and now claims a later one, or an acceptor that is not known to have lost its own. So a profile or a layout goes on
+// working when the machines that it lists have moved to other seats.
 func Admits(known []Acceptor, id pki.Identity) bool {
 	if !id.Seated() {
 		return true
 	}
-	if seat, listed := find(known, id.Acceptor); listed && seat.Generation == id.Generation {
+	seat, listed := find(known, id.Acceptor)
+	if listed && seat.Generation == id.Generation {
+		return true
+	}
+	if _, named := givenTo(known, id.By); named && seat.Generation < id.Generation {
 		return true
 	}
 	own := id.By.Identity()
@@ -122,10 +127,21 @@ func Admits(known []Acceptor, id pki.Identity) bool {
 // ErrNoSeat is why a peer that [Admits] does not admit is turned away.
 var ErrNoSeat = errors.New("it claims a seat that its group is not known to have given it")
 
-// verifySeat decides on the credential inside a seat certificate. A dialer may expect the seat, or the machine.
-func (k *Keyring) verifySeat(cert *x509.Certificate, chain []*x509.Certificate, serverName string) (pki.Credential, error) {
-	if id, _ := pki.IdentityOf(cert); serverName != "" && serverName != id.Name && serverName != id.By.Name {
-		return pki.Credential{}, k.count(fmt.Errorf("%w: it is %s, not %s", pki.ErrForeign, id.Name, serverName))
+// ServerName is what a dial of the acceptor expects. If the group gave that seat, it also names the machine, which may have moved on.
+func (a Acceptor) ServerName() string {
+	if holder, given := a.Host().Holder(); given {
+		return pki.AcceptorName(a.ID) + "." + machineLabel(holder)
+	}
+	return pki.AcceptorName(a.ID)
+}
+
+func machineLabel(h protocol.Holder) string { return fmt.Sprintf("machine-%07x", uint32(h)) }
+
+// verifySeat decides on the credential inside a seat certificate. A dialer may expect the seat, or the machine in any seat.
+// The two names are the parts of an [Acceptor.ServerName].
+func (k *Keyring) verifySeat(cert *x509.Certificate, chain []*x509.Certificate, acceptor, machine string) (pki.Credential, error) {
+	if id, _ := pki.IdentityOf(cert); acceptor != "" && acceptor != id.Name && acceptor != id.By.Name && machine != machineLabel(HolderOf(id.By)) {
+		return pki.Credential{}, k.count(fmt.Errorf("%w: it is %s, not %s", pki.ErrForeign, id.Name, acceptor))
 	}
 	return k.Verify(chain[0], "", chain[1:]...)
 }

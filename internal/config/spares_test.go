@@ -63,8 +63,16 @@ func TestASeatCertificateProvesOnlyWhichMachineClaimsTheSeat(t *testing.T) {
 	given := founded.With(founded.Give(2, spare.Offer()))
 	third := pki.Machine{Name: "acceptor-2"}
 	moved := third.InSeat(1, 1<<32|uint64(third.Number()))
-	if Admits(known(founded), seat) || !Admits(known(given), seat) || Admits(known(given), machine.InSeat(1, seat.Generation)) {
-		t.Error("a spare must be admitted in the seat that the layout gives it, and in no other")
+	if Admits(known(founded), seat) || !Admits(known(given), seat) || Admits(known(given), other.Identity.Machine().InSeat(2, 2<<32|uint64(other.Offer().Holder))) {
+		t.Error("a spare must be admitted once the layout gives it a seat, and not before")
+	}
+	later, left, overtaken := machine.InSeat(1, seat.Generation), given.With(given.Give(2, other.Offer())), given.With(given.Give(1, other.Offer()))
+	overtaken = overtaken.With(overtaken.Give(1, other.Offer()))
+	if !Admits(known(given), later) || Admits(known(left), later) || Admits(known(overtaken), later) {
+		t.Error("a machine that has a seat must be admitted in a later one, unless it is known to have left either")
+	}
+	if verify(spare.credential, known(founded.With(founded.Give(1, spare.Offer())))[1].ServerName()) != nil || verify(spare.credential, known(overtaken)[1].ServerName()) == nil {
+		t.Error("a dial must accept the machine that its entry names in another seat, and no other machine")
 	}
 	if !Admits(known(founded), moved) || Admits(known(given), moved) {
 		t.Error("an acceptor's word must be taken only until it is known to be a spare")

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
-	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -95,7 +94,7 @@ func (r *Runner) Close() error {
 // dialHost is a [Dialer]. It keeps resolving a name that does not answer, because the name may not
 // exist until its machine is up, or may have moved to another.
 func (n *Node) dialHost(ctx context.Context, loop *transport.Loop, to config.Acceptor) (hangUp func()) {
-	name := pki.AcceptorName(to.ID)
+	name := to.ServerName()
 	if addr, err := netip.ParseAddrPort(to.Address); err == nil {
 		return n.Endpoint.Dial(unmap(addr), name).HangUp
 	}

@@ -18,9 +18,9 @@ import (
 
 // A source is what one acceptor's key has said of the groups.
 type source struct {
-	cert     *x509.Certificate
-	acceptor uint16
-	layout   protocol.Layout
+	cert    *x509.Certificate
+	machine string // the name of its own credential, since it may claim one seat after another
+	layout  protocol.Layout
 }
 
 // sources is empty unless the machine has a router and the node has a keyring.
@@ -41,7 +41,7 @@ func (n *Node) HeardLayout(from protocol.Peer, layout protocol.Layout) (_ protoc
 	id, _ := pki.IdentityOf(v.cert) // it had one when it connected
 	key := pki.AccountOf(id, v.cert)
 	known, _ := n.told.byKey[key].layout.Merge(layout)
-	n.told.byKey[key] = source{v.cert, id.Acceptor, known}
+	n.told.byKey[key] = source{v.cert, id.Machine().Name, known}
 	n.told.merged, _ = n.told.merged.Merge(layout)
 	n.stale = true
 	return n.told.merged, true
@@ -61,10 +61,10 @@ func (s sources) doubted(seeds []config.Acceptor) []config.Acceptor {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(seeds), func(seed config.Acceptor) bool {
-		witnesses := map[uint16]bool{}
+		witnesses := map[string]bool{}
 		for _, told := range s.byKey {
 			if told.layout.Retired(seed.Group()) || !slices.Contains(config.Acceptors(seeds, told.layout), seed) {
-				witnesses[told.acceptor] = true
+				witnesses[told.machine] = true
 			}
 		}
 		return len(witnesses) > 1

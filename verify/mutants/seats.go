@@ -26,6 +26,9 @@ var seatBugs = []bug{
 	{"spare-takes-any-seat", "A spare's claim to a seat is believed without the layout.", []edit{
 		{"internal/config", "listed && seat.Generation == id.Generation", "listed && seat.Generation <= id.Generation"},
 	}},
+	{"any-spare-moves-on", "A claim to a later seat is believed of a machine that is not known to have had one.", []edit{
+		{"internal/config", "named && seat.Generation < id.Generation", "named || seat.Generation < id.Generation"},
+	}},
 	{"seat-certificate-wraps-any-credential", "A seat certificate may hold a credential with another key.", []edit{
 		{"internal/pki", "KeyOf(chain[0]) != KeyOf(cert) || TermOf(chain[0]) != TermOf(cert)", "false"},
 	}},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/keelwright/keelwright/internal/config"
-	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -62,7 +61,7 @@ func (w *world) noteRetirements() {
 }
 
 func (p *process) dial(to config.Acceptor) (hangUp func()) {
-	return p.node.Endpoint.Dial(netip.MustParseAddrPort(to.Address), pki.AcceptorName(to.ID)).HangUp
+	return p.node.Endpoint.Dial(netip.MustParseAddrPort(to.Address), to.ServerName()).HangUp
 }
 
 func (w *world) operate() {
