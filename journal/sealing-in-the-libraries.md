@@ -25,6 +25,7 @@ The seal and the ticket are those of `kwhttp`, so no header changed, and a servi
 - **Python.** The middleware comes first. It reads the body, and gives the application a stream or events that replay it.
 - **Java.** Once a filter has read the stream, a container gives no form parameters and no parts. To refuse those would break `getParameter`, which the README uses. To skip the check for such types would let a forger choose one, since no ticket covers `Content-Type`.
   So `HeldRequest` parses both, and a test compares its answers with Tomcat's own. Spring's multipart resolver was not tried.
+  That parser guessed where it should have refused, which was [spec-27004](bugs/spec-27004-java-read-a-joined-form-differently.md).
 
 ## What is left
 

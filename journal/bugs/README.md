@@ -1010,3 +1010,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [seeds-17008](seeds-17008-a-thiefs-offer-hid-a-stores-name.md) | A thief's offer kept a store's name from being saved, and the store began work | open |
 | [lead-28009](lead-28009-a-directory-that-could-not-be-locked.md) | Where `flock` failed, a second `Open` destroyed an embedded store | fixed |
 | [core-20001](core-20001-moved-machines-locked-out-every-new-process.md) | Machines that had moved between seats twice locked out every process that started | fixed |
+| [spec-27004](spec-27004-java-read-a-joined-form-differently.md) | Java committed garbled text from a joined form in Shift_JIS, Big5 or GBK | fixed |

@@ -80,6 +80,9 @@ public final class KeelwrightFilter extends HttpFilter {
       if (read != null) {
         arrival.enter(Scope.body(() -> chain.doFilter(new JoinedRequest(read), held)));
       }
+      if (read instanceof HeldRequest body && body.refusal() != null) {
+        throw body.refusal();
+      }
     } catch (Throwable thrown) { // the container would drop the receipts, which tell the caller whether to try again
       escaped = thrown;
     }
