@@ -1011,3 +1011,6 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lead-28009](lead-28009-a-directory-that-could-not-be-locked.md) | Where `flock` failed, a second `Open` destroyed an embedded store | fixed |
 | [core-20001](core-20001-moved-machines-locked-out-every-new-process.md) | Machines that had moved between seats twice locked out every process that started | fixed |
 | [spec-27004](spec-27004-java-read-a-joined-form-differently.md) | Java committed garbled text from a joined form in Shift_JIS, Big5 or GBK | fixed |
+| [report-26003](report-26003-a-restore-to-a-position-went-past-it.md) | The guide's restore of MySQL to a position replayed past it, and exited 0 | fixed |
+| [report-26006](report-26006-a-restore-of-mysql-8-0-replayed-nothing.md) | On MySQL 8.0, the guide's restore to a point in time replayed nothing, and exited 0 | fixed |
+| [ops-22007](ops-22007-a-replay-of-mysql-waited-for-itself.md) | The guide's restore of MySQL to a point in time stopped after a few hundred bookings | fixed |

@@ -1,6 +1,7 @@
 package docs
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,39 +27,102 @@ import (
 	"github.com/keelwright/keelwright/store/postgres"
 )
 
+// A version is the oldest or the newest that the stores support, of every kind of server.
+type version struct{ name, postgres string }
+
+var versions = []version{{"OLDEST", "14"}, {"NEWEST", "18"}}
+
+// programs returns the directory in which scripts/test has installed that version, and an error if it lacks a program.
+func (v version) programs(kind localdb.Kind) (string, error) {
+	name, needed := v.name, "mariadbd" // Debian's clients serve both of its versions
+	switch kind {
+	case localdb.Postgres:
+		name, needed = v.postgres, "pg_dump"
+	case localdb.MySQL:
+		needed = "mysqldump"
+	}
+	variable := strings.ToUpper(fmt.Sprintf("KEELWRIGHT_TEST_%s_%s", kind, name))
+	if _, err := os.Stat(filepath.Join(os.Getenv(variable), needed)); err != nil {
+		return "", fmt.Errorf("run scripts/test, or set %s to a directory with %s", variable, needed)
+	}
+	return os.Getenv(variable), nil
+}
+
+// A site has a cluster, a client, and a directory in which the guide's scripts reach its servers.
+type site struct {
+	*testing.T
+	dir    string
+	blocks []block
+	client *keelwright.Client
+}
+
+func newSite(t *testing.T) *site {
+	s := &site{T: t, dir: t.TempDir(), blocks: readPage(t, root+"/docs/guides/backups.md").blocks}
+	binary, err := localcluster.Build(s.dir)
+	check(t, errors.Join(err, os.Mkdir(s.dir+"/backup", 0o755)))
+	s.save("mysql", "#!/bin/sh\nexit 1\n") // or a line that is not left out would reach the machine's own server
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Dir: s.dir + "/prod", Services: []string{"vessel", "billing", "customs"}})
+	check(t, err)
+	t.Cleanup(func() { check(t, cluster.Stop()) })
+	s.client, err = keelwright.Dial(t.Context(), s.dir+"/prod/client.toml")
+	check(t, err)
+	t.Cleanup(func() { s.client.Close() })
+	return s
+}
+
+// save writes a program by another process, since a child that this one is starting could keep the file busy.
+func (s *site) save(name, script string) {
+	cmd := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, filepath.Join(s.dir, name))
+	cmd.Stdin = strings.NewReader(script)
+	check(s.T, cmd.Run())
+}
+
+// try gives the shell no options, so a script must notice its own errors.
+func (s *site) try(script string) error {
+	cmd := exec.Command("sh", "-c", script)
+	cmd.Dir, cmd.Env = s.dir+"/backup", append(os.Environ(), "PATH="+s.dir+":"+os.Getenv("PATH"))
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", script, err, out)
+	}
+	return nil
+}
+
+func (s *site) run(script string) {
+	s.Helper()
+	check(s.T, s.try(script))
+}
+
 // Every booking goes to a service on each kind of database. Under that load, each server crashes both before and after the backup.
 // The services leave parts held when they stop.
 func TestTheGuidesBackupRestoresToBooksThatAgree(t *testing.T) {
-	dir, blocks := t.TempDir(), readPage(t, root+"/docs/guides/backups.md").blocks
-	books := []*book{{name: "vessel", kind: localdb.Postgres}, {name: "billing", kind: localdb.MariaDB}}
-	leftOut := regexp.MustCompile(`(?m)^(begin customs|customs=.*\n|mysql ).*| customs`)
-	check(t, os.WriteFile(dir+"/mysql", []byte("#!/bin/sh\nexit 1\n"), 0o755)) // or a line that is not left out would reach the machine's own server
-	recipe := func(i int) string { return leftOut.ReplaceAllString(blocks[i].text, "") }
-	t.Run("with MySQL", func(t *testing.T) {
-		_, err := exec.LookPath(filepath.Join(os.Getenv(localdb.MySQLPrograms), "mysqldump"))
-		notrun.SkipIf(t, errors.Join(err, localdb.Installed(localdb.MySQL)))
-		books, recipe = append(books, &book{name: "customs", kind: localdb.MySQL}), func(i int) string { return blocks[i].text }
-	})
-	run := func(script string) {
-		t.Helper()
-		cmd := exec.Command("sh", "-ec", script)
-		cmd.Dir, cmd.Env = dir+"/backup", append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"))
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", script, err, out)
+	for _, v := range versions {
+		t.Run(v.name, func(t *testing.T) { backUpAndRestore(t, v) })
+	}
+}
+
+func backUpAndRestore(t *testing.T, v version) {
+	books := []*book{{name: "vessel", kind: localdb.Postgres}, {name: "billing", kind: localdb.MariaDB}, {name: "customs", kind: localdb.MySQL}}
+	for _, b := range books {
+		var err error
+		if b.programs, err = v.programs(b.kind); err != nil {
+			notrun.Tell(t, fmt.Errorf("that version of %s, for which the usual one stands in: %w", b.kind, err))
 		}
 	}
-	binary, err := localcluster.Build(dir)
-	check(t, errors.Join(err, os.Mkdir(dir+"/backup", 0o755), os.WriteFile(dir+"/begin-dumps.sh", []byte(recipe(0)), 0o755)))
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Dir: dir + "/prod", Services: []string{"vessel", "billing", "customs"}})
-	check(t, err)
-	t.Cleanup(func() { check(t, cluster.Stop()) })
+	s := newSite(t)
+	dir, client, run := s.dir, s.client, s.run
+	leftOut := regexp.MustCompile(`(?m)^(begin customs|customs=|held=\$\(mysql |mysql ).*|.*\| mysql$| customs`)
+	recipe := func(i int) string { return leftOut.ReplaceAllString(s.blocks[i].text, "") }
+	books, customs := books[:2], books[2]
+	t.Run("with MySQL", func(t *testing.T) {
+		_, err := exec.LookPath(filepath.Join(cmp.Or(customs.programs, os.Getenv(localdb.MySQLPrograms)), "mysqldump"))
+		notrun.SkipIf(t, errors.Join(err, localdb.Installed(localdb.MySQL)))
+		books, recipe = append(books, customs), func(i int) string { return s.blocks[i].text }
+	})
+	s.save("begin-dumps.sh", recipe(0))
 	for _, b := range books {
-		b.create(t, dir)
+		b.create(s)
 		b.serve(t, dir, false)
 	}
-	client, err := keelwright.Dial(t.Context(), dir+"/prod/client.toml")
-	check(t, err)
-	defer client.Close()
 
 	var next, confirmed atomic.Int64
 	load := func() (stop func()) {
@@ -107,10 +172,12 @@ func TestTheGuidesBackupRestoresToBooksThatAgree(t *testing.T) {
 		b.leaveParts(t)
 	}
 
+	s.wantFailureWhen("mariadb", "RECOVER", recipe(2))
 	run(recipe(2))
 	for _, b := range books {
 		b.wantOnlyTheNeighboursPart(t)
 	}
+	s.wantFailureWhen("psql", "postgres", recipe(3))
 	run(recipe(3))
 	for _, b := range books {
 		b.serve(t, dir, true)
@@ -119,25 +186,42 @@ func TestTheGuidesBackupRestoresToBooksThatAgree(t *testing.T) {
 			t.Errorf("%s has %+v and %s %+v, though %d were confirmed before the backup and %d in all", b.name, got, books[0].name, want, before, after)
 		}
 	}
-	defer load()()
+	stop = load()
+	defer stop()
 	awaitBookings()
+	stop()
+	s.wantFailureWhen("mariadb-dump", "--verbose", recipe(1))
+}
+
+// wantFailureWhen runs a script while a program fails whenever it is given that word.
+func (s *site) wantFailureWhen(program, word, script string) {
+	s.Helper()
+	path := filepath.Join(s.dir, program)
+	check(s.T, os.Rename(path, path+".real"))
+	s.save(program, fmt.Sprintf("#!/bin/sh\ncase $* in *%s*) exit 1 ;; esac\nexec %s.real \"$@\"\n", word, path))
+	if s.try(script) == nil {
+		s.Errorf("%s failed, and this exited with 0:\n%s", program, script)
+	}
+	check(s.T, os.Rename(path+".real", path))
 }
 
 // A book is a service that lists its bookings in a database server of its own.
 type book struct {
 	name, dsn string
 	kind      localdb.Kind
+	programs  string
 	server    *localdb.Server
 	db        *sql.DB
 	stop      func()
 }
 
-// create also puts the server's clients in dir, each with the options that lead to it.
-func (b *book) create(t *testing.T, dir string) {
-	var err error
-	b.server, err = localdb.New(b.kind)
+// create also puts the server's clients in the site's directory, each with the options that lead to it.
+func (b *book) create(s *site, settings ...string) {
+	t := s.T
+	server, err := localdb.NewFrom(b.programs, b.kind, settings...)
 	check(t, err)
-	t.Cleanup(func() { check(t, b.server.CloseOrKeep(t.Failed())) })
+	t.Cleanup(func() { check(t, server.CloseOrKeep(t.Failed())) })
+	b.server = server
 	admin, err := b.server.Open("")
 	check(t, err)
 	_, err = admin.Exec(`CREATE DATABASE ` + b.name)
@@ -148,15 +232,17 @@ func (b *book) create(t *testing.T, dir string) {
 		b.dsn = "user=postgres port=5432 dbname=" + b.name + " host=" + b.server.Dir
 		driver, clients, options = "pgx", []string{"psql", "pg_dump"}, "--username=postgres --port=5432 --host="+b.server.Dir
 	case localdb.MySQL:
-		clients = []string{"mysql", "mysqldump"}
+		clients = []string{"mysql", "mysqldump", "mysqlbinlog"}
 	}
 	for _, client := range clients {
 		path, err := b.server.Program(client)
-		check(t, errors.Join(err, os.WriteFile(filepath.Join(dir, client), fmt.Appendf(nil, "#!/bin/sh\nexec %s %s \"$@\"\n", path, options), 0o755)))
+		check(t, err)
+		s.save(client, fmt.Sprintf("#!/bin/sh\nexec %s %s \"$@\"\n", path, options))
 	}
-	b.db, err = sql.Open(driver, b.dsn)
+	db, err := sql.Open(driver, b.dsn)
 	check(t, err)
-	t.Cleanup(func() { check(t, b.db.Close()) })
+	t.Cleanup(func() { check(t, db.Close()) })
+	b.db = db
 	b.db.SetMaxIdleConns(0) // one would keep PostgreSQL from dropping the database
 	_, err = b.db.Exec(`CREATE TABLE bookings (n BIGINT)`)
 	check(t, err)

@@ -145,11 +145,11 @@ func (b *sqlBooks) backUp(l *load, _ func(func())) func() {
 	}
 	b.sh(dir, `keelwright pause vessel -- mysqldump --single-transaction --source-data=2 --hex-blob --routines --events --set-gtid-purged=OFF --databases vessel --result-file=base.sql`)
 	b.w.awaitMore(l, 30)
-	b.sh(dir, `mysql -Ne 'SHOW BINARY LOG STATUS' | cut -f 2 >stop`)
+	b.sh(dir, `mysql -Ne 'SHOW BINARY LOG STATUS' | cut -f 1,2 >stop`)
 	logs := b.server.DataDir()
 	return func() {
 		b.newServer(localdb.MySQL)
-		b.sh(dir, "cp "+logs+"/binlog.0* .\nstop=--stop-position=$(cat stop)\n"+replayInTheGuide())
+		b.sh(dir, "cp "+logs+"/binlog.0* .\nlast=$(cut -f 1 stop) stop=--stop-position=$(cut -f 2 stop)\n"+replayInTheGuide())
 	}
 }
 
