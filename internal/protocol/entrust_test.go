@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/acceptor"
+	"github.com/keelwright/keelwright/internal/protocol/identity"
 )
 
 // carriesARecord is true of the messages by which acceptors give each other commits.
@@ -173,6 +174,69 @@ func TestListsThatAreEntrustedAgainAndAgainDoNotMultiply(t *testing.T) {
 	for i, a := range c.acceptors {
 		if parts, _ := c.listedBy(a); len(parts) != commits {
 			t.Errorf("acceptor %d lists %d commits of %d", i, len(parts), commits)
+		}
+	}
+}
+
+// exchangeAllBut delivers every message but those of one kind, which stay on their links.
+func (c *contest) exchangeAllBut(delayed string) {
+	for busy := true; busy; {
+		busy = false
+		for _, a := range c.acceptors {
+			a.sync()
+		}
+		for _, l := range c.links {
+			for end := range l.inbox {
+				held := slices.DeleteFunc(slices.Clone(l.inbox[end]), func(m protocol.Message) bool { return kind(m) != delayed })
+				l.inbox[end] = slices.DeleteFunc(l.inbox[end], func(m protocol.Message) bool { return kind(m) == delayed })
+				busy = c.deliver(l, end) || busy
+				l.inbox[end] = append(l.inbox[end], held...)
+			}
+		}
+	}
+}
+
+// load-24001. An epoch that is being closed keeps gaining parts, and the receipts for its commits take ten seconds.
+func TestACloserPassesOnEachCommitOnceHoweverLongItWaits(t *testing.T) {
+	t.Parallel()
+	const late, pairs = 100, 3 * 2
+	for closer := range 2 { // the first has the commits, and the second asks for its report
+		c, first := acceptedAlone(volume{})
+		sent := map[protocol.ID]int{}
+		c.loses = func(m protocol.Message) bool {
+			if piece, ok := m.(protocol.Entrust); ok && piece.Position == 0 { // and not a whole list that is overdue
+				for _, record := range piece.Commits {
+					for id := range identity.CommitsIn(record).All() {
+						sent[id]++
+					}
+				}
+			}
+			return false
+		}
+		step := func(delayed string) {
+			c.now += 100 * time.Millisecond
+			c.acceptors[closer].Tick(c.now)
+			c.exchangeAllBut(delayed)
+		}
+		for c.heal(); len(sent) == 0 && c.now < time.Minute; {
+			step("Entrusted")
+		}
+		for n := range uint32(late) {
+			part := nthPart(2 + n)
+			part.ID.Epoch = first.ID.Epoch
+			c.acceptors[0].logged(identity.ShownRecord(part))
+			step("Entrusted")
+		}
+		for range 50 {
+			step("")
+		}
+
+		list, _ := c.acceptors[closer].List(first.ID.Epoch)
+		if parts, _ := c.listedBy(c.acceptors[1]); list.Outcome(first.ID.Digest) != protocol.Committed || len(parts) != 1+late || len(sent) != 1+late {
+			t.Errorf("member %d chose %v, having had %d of %d parts passed on, and member 1 lists %d", closer, list.Committed, len(sent), 1+late, len(parts))
+		}
+		if most := slices.Max(append(slices.Collect(maps.Values(sent)), 0)); most > pairs {
+			t.Errorf("while member %d closed the epoch, one commit was passed on %d times among three members", closer, most)
 		}
 	}
 }

@@ -1014,3 +1014,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [report-26003](report-26003-a-restore-to-a-position-went-past-it.md) | The guide's restore of MySQL to a position replayed past it, and exited 0 | fixed |
 | [report-26006](report-26006-a-restore-of-mysql-8-0-replayed-nothing.md) | On MySQL 8.0, the guide's restore to a point in time replayed nothing, and exited 0 | fixed |
 | [ops-22007](ops-22007-a-replay-of-mysql-waited-for-itself.md) | The guide's restore of MySQL to a point in time stopped after a few hundred bookings | fixed |
+| [load-24001](load-24001-a-closing-queued-its-commits-again.md) | A closing that had to wait queued the same commits again and again | fixed |

@@ -168,6 +168,9 @@ var identityBugs = []bug{
 	{"closing-hides-a-commit", "A member reports a commit to a closer that has yet to list it.", []edit{
 		{protocol, "passOn(e, 1<<from) != 0:", "passOn(e, 1<<from) != 0 && false:"},
 	}},
+	{"late-commit-is-not-passed-on", "A commit that an epoch gains while earlier ones are being saved is taken for sent.", []edit{
+		{protocol, "bd.recordsOf(e, sent.position)", "bd.recordsOf(e, min(sent.position*2, e.listedUpTo))"},
+	}},
 	{"closer-keeps-a-commit", "A closer proposes a commit to members that have yet to list it.", []edit{
 		{protocol, "except |= cl.ledger", "_ = cl.ledger"},
 	}},

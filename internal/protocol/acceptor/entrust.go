@@ -37,6 +37,7 @@ type coverRequest struct{ theirs, ours uint64 }
 type entrusted struct {
 	to              *session
 	position, piece uint64
+	bound           int // how many services had a store then
 }
 
 func (bd *binder) entrust(to *session, piece protocol.Entrust) {
@@ -146,25 +147,34 @@ func (bd *binder) records(position uint64, wanted func(protocol.ID) bool) (recor
 
 // passOn gives some members the commits of an epoch that no mark covers, and returns those that have yet to save them.
 // They may be sent neither our report nor our list. A service that is at work has none, since its marks have long covered them.
+//
+// A closer asks again until they are saved, and the epoch may gain commits meanwhile. A session loses nothing, so a member
+// is sent each commit once, and no more until it has saved those. What waits for it is thus no longer than our lists.
 func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Members) {
 	if to == 1<<bd.cfg.Self || !bd.listsAnyOf(e) {
 		return 0
 	}
-	var records []protocol.Request // to gather them reads every list, and a closer asks again until they are saved
 	if e.entrusted == nil {
 		e.entrusted = make([]entrusted, bd.cfg.Size)
 	}
+	gathered := map[uint64][]protocol.Request{} // by the position that they follow
 	for i := range protocol.Member(bd.cfg.Size) {
 		m, sent := &bd.peers.members[i], &e.entrusted[i]
 		if m.session == nil || !to.Has(i) {
 			continue
 		}
-		if m.introduced && (sent.to != m.session || sent.position < e.listedUpTo) {
-			if records == nil {
-				records = bd.records(e.listedUpTo, func(id protocol.ID) bool { return id.Epoch == e.name })
+		if sent.to != m.session {
+			*sent = entrusted{to: m.session}
+		}
+		if m.introduced && m.session.piecesSaved >= sent.piece && sent.position < e.listedUpTo {
+			if sent.bound != len(bd.bindings) { // a service that had no store was left out
+				sent.position, sent.bound = 0, len(bd.bindings)
 			}
-			bd.entrustRecords(m.session, records, protocol.Entrust{})
-			*sent = entrusted{m.session, e.listedUpTo, m.session.piecesSaved + uint64(len(m.session.pieces))}
+			if gathered[sent.position] == nil {
+				gathered[sent.position] = bd.recordsOf(e, sent.position)
+			}
+			bd.entrustRecords(m.session, gathered[sent.position], protocol.Entrust{})
+			sent.position, sent.piece = e.listedUpTo, m.session.piecesSaved+uint64(len(m.session.pieces))
 		}
 		if !m.introduced || m.session.piecesSaved < sent.piece {
 			awaited.Add(i)
@@ -173,12 +183,32 @@ func (bd *binder) passOn(e *epoch, to protocol.Members) (awaited protocol.Member
 	return awaited
 }
 
-// listsAnyOf reports whether [binder.records] has any commit of an epoch.
+// recordsOf returns every store's commits of an epoch that came after a position.
+func (bd *binder) recordsOf(e *epoch, after uint64) (records []protocol.Request) {
+	for _, name := range bd.listedUpTo(e.listedUpTo) {
+		if _, bound := bd.bindings[name]; bound {
+			records = append(records, bd.commits[name].Of(e.name, after, e.listedUpTo).Records(name)...)
+		}
+	}
+	return records
+}
+
+// listsAnyOf reports whether any store has a commit of an epoch. It first tries the one that had, so that a closer's
+// repeats do not each read every list.
 func (bd *binder) listsAnyOf(e *epoch) bool {
-	return slices.ContainsFunc(bd.listedUpTo(e.listedUpTo), func(name string) bool {
+	has := func(name string) bool {
 		_, bound := bd.bindings[name]
 		return bound && bd.commits[name].HasAnyOf(e.name, e.listedUpTo)
-	})
+	}
+	if e.listedFor != "" && has(e.listedFor) {
+		return true
+	}
+	names := bd.listedUpTo(e.listedUpTo)
+	i := slices.IndexFunc(names, has)
+	if i >= 0 {
+		e.listedFor = names[i]
+	}
+	return i >= 0
 }
 
 // reviewList runs once a second. A list is bounded by refusing the service more work, and never by forgetting.

@@ -215,6 +215,12 @@ func (c *Commits) Select(position uint64, wanted func(protocol.ID) bool) *Commit
 	return some
 }
 
+// Of returns those of an epoch that lie after one position, and up to another.
+func (c *Commits) Of(epoch protocol.Epoch, after, position uint64) *Commits {
+	later := Commits{entries: c.entries[c.upTo(after):]}
+	return later.Select(position, func(id protocol.ID) bool { return id.Epoch == epoch })
+}
+
 // upTo counts the entries up to a position.
 func (c *Commits) upTo(position uint64) int {
 	return sort.Search(len(c.entries), func(i int) bool { return c.entries[i].position > position })
