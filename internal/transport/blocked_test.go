@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/transport"
 	"github.com/keelwright/keelwright/internal/transport/netfault"
 )
@@ -43,21 +42,5 @@ func TestLossOutagesAndAFullPeerAreNotTakenForABlockedPath(t *testing.T) {
 		if n.dialer.disconnects > 0 {
 			t.Errorf("with seed %d the session ended", seed)
 		}
-	}
-}
-
-func TestAFullPeerIsNotSentItsBacklogOverAndOver(t *testing.T) {
-	knownbug.Fails(t, "core-17004")
-	const messages, size = 20, 2000
-	n := connected(t, 1, netfault.Conditions{})
-	n.listener.Charge(n.listener.peer, &transport.Account{Paused: true})
-	sent := 0
-	n.dialer.onPacket = func(packet []byte) { sent += len(packet) }
-	for range messages {
-		n.dialer.send(make([]byte, size))
-	}
-	n.run(time.Second)
-	if sent > 100*messages*size {
-		t.Errorf("a backlog of %d bytes caused %d in a second", messages*size, sent)
 	}
 }

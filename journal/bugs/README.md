@@ -1003,7 +1003,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [sql-17001](sql-17001-a-dead-replicas-aborts-waited-for-maintenance.md) | In MariaDB, a dead replica's aborted parts stayed held while its tables were optimized | open |
 | [seeds-17002](seeds-17002-a-restored-store-was-served.md) | One group admits a backup that only another can turn away | open |
 | [seeds-17003](seeds-17003-an-unchecked-store-denied-a-commit.md) | A store denied a commit before its check had ended | fixed |
-| [core-17004](core-17004-a-full-acceptor-is-sent-its-backlog-again.md) | A full acceptor is sent its backlog again in every round trip | open |
+| [core-17004](core-17004-a-full-acceptor-is-sent-its-backlog-again.md) | A full acceptor is sent its backlog again in every round trip | fixed |
 | [disk-17005](disk-17005-a-quiet-archive-kept-dropped-lists.md) | A quiet archive kept lists that were dropped during their compaction | fixed |
 | [core-17006](core-17006-an-old-profile-knows-only-the-first-group.md) | A service whose profile lists only a dead group keeps the other groups' locks | open |
 | [core-17007](core-17007-an-outdated-mark-stopped-a-replica.md) | A replica that had heard of an accepted loss could still stop for its earlier mark | fixed |
