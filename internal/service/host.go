@@ -31,6 +31,8 @@ type Host struct {
 	barring bool // some clients from them; touched only in the runner's turns
 	origin  time.Time
 
+	crowding crowding
+
 	stepJobs spare.Block[stepJob] // touched only in the runner's turns
 
 	storeSilent atomic.Bool // as the protocol last said
@@ -67,7 +69,7 @@ func (h *Host) begin(ctx context.Context, w *openWork, service string, info api.
 		if h.storeSilent.Load() && h.rooms.Open(service) > 1 {
 			return nil, errStoreSilent
 		}
-		return h.store.Begin(ctx, service, info)
+		return h.crowding.begin(ctx, h.store, service, info)
 	})
 	if err == steps.ErrEnded {
 		err = api.ErrWorkEnded

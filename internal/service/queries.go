@@ -22,13 +22,13 @@ func (h *Host) query(key steps.Key, r steps.Request, route steps.Route) {
 		body := bytes.Clone(r.Data)
 		h.spawn(func() { h.answerOperator(q, key.Service, body) })
 	case r.Kind == steps.Check || r.Kind == steps.FindCopy:
-		place := new(steps.Place)
-		if r.Slot == shard.None && !h.rooms.Take(place, key, true) {
+		leave, admitted := h.admitQuestion(key, r)
+		if !admitted {
 			h.machine.Respond(h.queries.End(q), steps.Failed(steps.WhyNoRoom(key.Service)))
 			return
 		}
 		h.spawn(func() {
-			defer place.Leave(false)
+			defer leave()
 			h.check(q, key.Service, string(r.Data), r.Slot)
 		})
 	case h.queries.Await(q):
@@ -80,7 +80,7 @@ func (h *Host) read(client, service string, look func(context.Context, api.Work)
 	info := api.WorkInfo{Client: client, OnlyReadsClaims: true}
 	crand.Read(info.Name[:])
 	err = h.p.guard(func() error {
-		work, err := h.store.Begin(ctx, service, info)
+		work, err := h.crowding.begin(ctx, h.store, service, info)
 		if err != nil {
 			return err
 		}

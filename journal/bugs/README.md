@@ -1015,3 +1015,4 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [report-26006](report-26006-a-restore-of-mysql-8-0-replayed-nothing.md) | On MySQL 8.0, the guide's restore to a point in time replayed nothing, and exited 0 | fixed |
 | [ops-22007](ops-22007-a-replay-of-mysql-waited-for-itself.md) | The guide's restore of MySQL to a point in time stopped after a few hundred bookings | fixed |
 | [load-24001](load-24001-a-closing-queued-its-commits-again.md) | A closing that had to wait queued the same commits again and again | fixed |
+| [user-25009](user-25009-questions-about-keys-crowded-out-the-tries.md) | An overload of keyed calls nearly stopped a PostgreSQL service | fixed |
