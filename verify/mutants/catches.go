@@ -11,7 +11,7 @@ import (
 // catchesFile says where to look first. If a line is stale or missing, the bug is searched for as any other.
 const catchesFile = "verify/mutants/catches.tsv"
 
-// A catch is the check that caught a bug, and its test or seed that failed.
+// A catch is the check that caught a bug, and its test, case or seed that failed.
 type catch struct{ check, by string }
 
 func readCatches(root string) (map[string]catch, error) {

@@ -70,23 +70,17 @@ var checks = []check{
 	{"lab", []string{protocol, log, store}, true, runLab},
 }
 
-// A tree is the module with at most one bug in it.
+// A tree is the module with at most one bug at work in it.
 type tree struct {
-	root, scratch, overlay string
-	workers                int    // of the simulator
-	only                   string // if it is not empty, the one test or seed of a check to try
+	*build
+	bug     string
+	workers int    // of the simulator
+	only    string // if it is not empty, the one test, case or seed of a check to try
 }
 
-// goCommand spares the compiler and the tests much of their work: nobody debugs these programs,
-// they keep little and allocate much, and the other bugs keep the other cores busy.
-// A test is so short beside its build that it does without inlining too, which is over a third of that.
-func (t tree) goCommand(ctx context.Context, verb string, args ...string) *exec.Cmd {
-	flags := "-gcflags=" + module + "/...=-dwarf=false"
-	if verb == "test" {
-		flags += " -l"
-	}
-	cmd := exec.CommandContext(ctx, "go", append([]string{verb, "-overlay", t.overlay, flags}, args...)...)
-	cmd.Dir, cmd.Env = t.root, append(os.Environ(), "GOGC=400", "GOMAXPROCS=4")
+func (t tree) command(ctx context.Context, dir, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir, cmd.Env = dir, append(frugalEnvironment(), switchVariable+"="+t.bug)
 	return cmd
 }
 
@@ -94,21 +88,26 @@ var failedCase = regexp.MustCompile(`(?m)^\s+--- FAIL: \w+/(\S+)`)
 
 var failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 
-// goTest runs the tests in and below a directory whose names match. Building them is half of the
-// work, so it takes one package at a time and stops at the first failure, unless -all wants the count.
+// goTest runs the tests in and below a directory whose names match. It stops
+// at the first failure, unless -all wants the count.
 func goTest(dir, tests string) func(context.Context, tree) (finding, error) {
 	return func(ctx context.Context, t tree) (finding, error) {
-		test := cmp.Or(t.only, tests)
+		test, subtest, _ := strings.Cut(cmp.Or(t.only, tests), "/")
 		packages, err := packagesWith(filepath.Join(t.root, dir), test)
 		if t.only != "" && (err != nil || !regexp.MustCompile("^("+tests+")$").MatchString(test)) {
 			return finding{}, nil // the record is stale, and the control has not run that test
 		} else if err != nil {
 			return finding{}, err
-		} else if exhaustive() {
-			return t.test(ctx, test, packages...)
+		}
+		pattern := "^(" + test + ")$"
+		if subtest != "" {
+			pattern += "/^" + regexp.QuoteMeta(subtest) + "$"
+		}
+		if exhaustive() {
+			return t.test(ctx, pattern, packages...)
 		}
 		for _, pkg := range packages {
-			if found, err := t.test(ctx, test, "-failfast", pkg); found.text != "" || err != nil {
+			if found, err := t.test(ctx, pattern, pkg); found.text != "" || err != nil {
 				return found, err
 			}
 		}
@@ -136,11 +135,24 @@ func packagesWith(dir, test string) (packages []string, err error) {
 	return slices.Compact(packages), err
 }
 
-func (t tree) test(ctx context.Context, test string, args ...string) (finding, error) {
-	out, err := t.goCommand(ctx, "test", append([]string{"-vet=off", "-count=1", "-timeout=45m", "-v", "-run", "^(" + test + ")$"}, args...)...).CombinedOutput()
+func (t tree) test(ctx context.Context, pattern string, packages ...string) (finding, error) {
+	var out []byte
+	var err error
+	for _, dir := range packages {
+		program, buildErr := t.tests(ctx, dir)
+		if buildErr != nil {
+			return finding{}, buildErr
+		}
+		said, failure := t.command(ctx, dir, program, "-test.paniconexit0", "-test.timeout=45m", "-test.v",
+			"-test.run="+pattern, fmt.Sprint("-test.failfast=", !exhaustive())).CombinedOutput()
+		out, err = append(out, said...), cmp.Or(err, failure)
+	}
 	by := ""
 	if m := failedTest.FindSubmatch(out); m != nil {
 		by = string(m[1])
+		if m := regexp.MustCompile(`(?m)^\s+--- FAIL: (` + by + `/[^\s/]+)`).FindSubmatch(out); m != nil {
+			by = string(m[1])
+		}
 	}
 	switch failed := failedCase.FindAllSubmatch(out, -1); {
 	case err == nil && strings.Contains(string(out), "--- PASS"), err == nil && t.only != "":
@@ -148,7 +160,7 @@ func (t tree) test(ctx context.Context, test string, args ...string) (finding, e
 	case len(failed) == 0 && strings.Contains(string(out), "--- FAIL"):
 		return finding{"fails", by}, nil
 	case len(failed) == 0:
-		return finding{}, fmt.Errorf("%s neither passed nor failed: %v\n%s", test, err, out)
+		return finding{}, fmt.Errorf("%s neither passed nor failed: %v\n%s", pattern, err, out)
 	case len(failed) == 1:
 		return finding{"`" + string(failed[0][1]) + "`", by}, nil
 	default:
@@ -156,16 +168,14 @@ func (t tree) test(ctx context.Context, test string, args ...string) (finding, e
 	}
 }
 
-// lab returns a keelwright-lab command, which it builds on first use.
-func (t tree) lab(ctx context.Context, args ...string) (*exec.Cmd, error) {
-	binary := filepath.Join(t.scratch, "keelwright-lab")
-	if _, err := os.Stat(binary); err != nil {
-		if out, err := t.goCommand(ctx, "build", "-ldflags=-s -w", "-o", binary, "./cmd/keelwright-lab").CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("%w\n%s", err, out)
-		}
+// labCommand returns a keelwright-lab command.
+func (t tree) labCommand(ctx context.Context, args ...string) (*exec.Cmd, error) {
+	program, err := t.lab(ctx)
+	if err != nil {
+		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, binary, args...)
-	cmd.Dir, cmd.Cancel = t.root, func() error { return cmd.Process.Signal(os.Interrupt) }
+	cmd := t.command(ctx, t.root, program, args...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
 	return cmd, nil
 }
 
@@ -189,7 +199,7 @@ func simulate(seeds *string) func(context.Context, tree) (finding, error) {
 func (t tree) simulate(ctx context.Context, seeds string) (finding, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	cmd, err := t.lab(ctx, "sim", "--seeds", seeds, "--workers", fmt.Sprint(t.workers))
+	cmd, err := t.labCommand(ctx, "sim", "--seeds", seeds, "--workers", fmt.Sprint(t.workers))
 	if err != nil {
 		return finding{}, err
 	}
@@ -210,8 +220,8 @@ func (t tree) simulate(ctx context.Context, seeds string) (finding, error) {
 }
 
 func runLab(ctx context.Context, t tree) (finding, error) {
-	dir := filepath.Join(t.scratch, "run")
-	cmd, err := t.lab(ctx, "run", "verify/mutants/scenario.toml", "--out", dir)
+	dir := filepath.Join(t.dir, "run-"+t.bug)
+	cmd, err := t.labCommand(ctx, "run", "verify/mutants/scenario.toml", "--out", dir)
 	if err != nil {
 		return finding{}, err
 	}

@@ -7,7 +7,7 @@
 // The test or seed that catches each bug is on record, and is tried first.
 //
 // A bug is a text substitution that the go command's -overlay flag applies while it compiles, so
-// the product holds no trace of any.
+// the product holds no trace of any. Most share one build, in which a variable turns one of them on.
 package main
 
 import (
@@ -84,6 +84,15 @@ func run(ctx context.Context) error {
 		bugs = slices.DeleteFunc(bugs, func(b bug) bool { return clockOf(catches[b.name].check) != *clock })
 	}
 	bugs = slices.Insert(bugs, 0, control)
+	files, held, err := withSwitches(root, bugs)
+	if err != nil {
+		return err
+	}
+	shared, err := newBuild(root, files, false)
+	if err != nil {
+		return err
+	}
+	defer shared.remove()
 	checks := slices.DeleteFunc(slices.Clone(checks), func(c check) bool { return c.real && !*withReal })
 
 	rows, errs := make([][]string, len(bugs)), make([]error, len(bugs))
@@ -96,7 +105,7 @@ func run(ctx context.Context) error {
 		b := bugs[i]
 		g.Go(func() error {
 			began := time.Now()
-			rows[i], found[i], errs[i] = try(ctx, root, b, checks, catches[b.name])
+			rows[i], found[i], errs[i] = try(ctx, shared, held[b.name], b, checks, catches[b.name])
 			if errs[i] == nil {
 				errs[i] = judge(b, rows[i])
 			}
@@ -116,17 +125,20 @@ func run(ctx context.Context) error {
 }
 
 // try plants a bug, and returns its row of the table and what caught it first.
-func try(ctx context.Context, root string, b bug, checks []check, known catch) (row []string, first catch, err error) {
-	t := tree{root: root, workers: 1}
+func try(ctx context.Context, shared *build, held bool, b bug, checks []check, known catch) (row []string, first catch, err error) {
+	t := tree{build: shared, bug: b.name, workers: 1}
 	if b.name == control.name { // it runs every seed, so their order does not matter
 		t.workers = max(1, *parallel/4)
 	}
-	if t.scratch, err = os.MkdirTemp("", "planted-"); err != nil {
-		return nil, first, err
-	}
-	defer os.RemoveAll(t.scratch)
-	if t.overlay, err = b.plant(root, t.scratch); err != nil {
-		return nil, first, err
+	if !held {
+		files, err := b.apply(shared.root)
+		if err != nil {
+			return nil, first, err
+		}
+		if t.build, err = newBuild(shared.root, files, true); err != nil {
+			return nil, first, err
+		}
+		defer t.remove()
 	}
 	row = make([]string, len(checks))
 	attempt := func(i int, only string) error {

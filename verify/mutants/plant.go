@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -21,11 +20,9 @@ func (b bug) apply(root string) (map[string]string, error) {
 		for _, path := range paths {
 			text, ok := changed[path]
 			if !ok {
-				data, err := os.ReadFile(path)
-				if err != nil {
+				if text, err = readText(path); err != nil {
 					return nil, err
 				}
-				text = string(data)
 			}
 			if n := strings.Count(text, e.old); n > 0 {
 				changed[path], found = strings.Replace(text, e.old, e.new, 1), found+n
@@ -50,25 +47,7 @@ func sources(dir string) (paths []string, err error) {
 	return paths, err
 }
 
-// plant writes the changed files into dir, and returns a file for the go command's -overlay flag.
-// The source tree is never touched.
-func (b bug) plant(root, dir string) (overlay string, err error) {
-	changed, err := b.apply(root)
-	if err != nil {
-		return "", err
-	}
-	replace := map[string]string{}
-	for path, text := range changed {
-		copied := filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-		if err := os.WriteFile(copied, []byte(text), 0o600); err != nil {
-			return "", err
-		}
-		replace[path] = copied
-	}
-	data, err := json.Marshal(map[string]any{"Replace": replace})
-	if err != nil {
-		return "", err
-	}
-	overlay = filepath.Join(dir, "overlay.json")
-	return overlay, os.WriteFile(overlay, data, 0o600)
+func readText(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	return string(data), err
 }
