@@ -74,6 +74,6 @@ func (n *Node) rejectReplaced(p transport.Peer, cert *x509.Certificate, id pki.I
 		n.credentials[p] = &peerCredential{cert: cert, shown: n.own}
 	}
 	if _, isAcceptor := n.machine.(selectiveDialer); n.keepOne(id, p) && isAcceptor {
-		n.Endpoint.Send(p, n.alone(n.versionOf(p), n.layout))
+		n.Endpoint.Send(p, n.alone(versions[n.Endpoint.Protocol(p)], n.layout))
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"strings"
 	"testing"
 	"time"
@@ -54,8 +55,6 @@ func TestBothEndsAgreeOnTheLatestVersionThatTheyShare(t *testing.T) {
 		want             protocol.Version
 	}{
 		"this release":        {ours, ours, protocol.Version7},
-		"an earlier dialer":   {ours, nil, protocol.Version5},
-		"an earlier listener": {nil, ours, protocol.Version5},
 		"a released dialer":   {ours, earlier, protocol.Version6},
 		"a released listener": {earlier, ours, protocol.Version6},
 		"a later dialer":      {ours, later, protocol.Version7},
@@ -70,15 +69,29 @@ func TestBothEndsAgreeOnTheLatestVersionThatTheyShare(t *testing.T) {
 	}
 }
 
-func TestAClientFromBeforeTheReleaseIsToldToUpgrade(t *testing.T) {
+func TestAProgramFromBeforeTheReleaseIsToldToUpgrade(t *testing.T) {
 	authority := must(config.NewAuthority([]string{"acceptor.example:7400"}))
 	server := must(authority.Acceptor(0, config.ServerSettings{Dir: "unused"}))
-	acceptor, sessions := nodeOffering(server.TLS(), true, Protocol)
-	client, _ := nodeOffering(must(authority.Client("c")).TLS(), false)
-	client.IsService = true // so that it does not yield
-	runner := run(t, client, config.Acceptor{Address: run(t, acceptor).Addr().String()})
-	err := receive(t, client.Refused(t.Context(), runner, 1))
-	if !strings.Contains(err.Error(), "client/c is from before release 0.1.0") || len(sessions) > 0 {
-		t.Errorf("it was told %q, and the acceptor's machine has heard of %d sessions", err, len(sessions))
+	for holder, profile := range map[string]*config.Profile{
+		"client/c": must(authority.Client("c")), "service/port": must(authority.Service("port")),
+	} {
+		acceptor, sessions := nodeOffering(server.TLS(), true, Protocol, EarlierProtocol)
+		old := New(transport.Config{TLS: profile.TLS()})
+		old.Endpoint = transport.NewEndpoint(transport.Config{TLS: profile.TLS()}, deaf{old})
+		old.Attach(versionLog{versions: make(chan protocol.Version, 64)})
+		runner := run(t, old, config.Acceptor{Address: run(t, acceptor).Addr().String()})
+		select {
+		case err := <-old.Refused(t.Context(), runner, 1):
+			if !strings.Contains(err.Error(), holder+" is from before release 0.2.0") {
+				t.Errorf("%s was told %q", holder, err)
+			}
+		case v := <-sessions:
+			t.Errorf("%s is served, in version %d", holder, v)
+		}
 	}
 }
+
+// A deaf node does not look at its sessions, and so does not refuse them first.
+type deaf struct{ *Node }
+
+func (deaf) Connected(time.Duration, transport.Peer, *x509.Certificate) {}

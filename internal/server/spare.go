@@ -129,7 +129,7 @@ func (s *spare) consider(a admin.Answer[admin.Prospect], told protocol.Layout) e
 func (s *spare) noteFailure(a admin.Answer[admin.Prospect], overdue bool) {
 	switch refused := strings.Contains(a.Error, "remote error: tls") || strings.HasPrefix(a.Error, "40"); {
 	case refused:
-		s.complain(a, "a member refuses this spare: it runs release 0.1.0 and must be upgraded, or this credential has expired or been revoked", a.Error)
+		s.complain(a, "a member refuses this spare: this credential may have expired or been revoked", a.Error)
 	case overdue && !s.heard():
 		s.complain(a, "no member of the group answers this spare", a.Error)
 	}

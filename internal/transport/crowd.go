@@ -24,12 +24,6 @@ const (
 
 func (c cookie) rank() rank { return rank(c[0]) }
 
-// Yielded reports whether a peer that has dialed this endpoint had [Endpoint.Yields] set.
-func (e *Endpoint) Yielded(p Peer) bool {
-	s := e.byPeer.Get(p)
-	return s != nil && s.yielded
-}
-
 func (e *Endpoint) rank() rank {
 	switch {
 	case e.listener != nil:

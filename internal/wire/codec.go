@@ -14,7 +14,6 @@ type codec struct {
 	reading  bool
 	version  protocol.Version // or 0 for the latest
 	lossy    bool             // the version had no room for something that was written
-	retired  bool             // the reader has failed because the sender is too old
 	optional bool             // the reader is in [codec.added]
 	saving   bool             // what is written goes to disk
 	failed   bool

@@ -8,7 +8,7 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-// This file is all that differs in version 5, which release 3970b333 speaks, and in which disks are written for as
+// This file is all that differs in version 5, which no session speaks any more. Disks are still written in it for as
 // long as it has room for what they hold. That version has no frames, and its readers hang up on a tag that they do
 // not know. So it carries its later facts in earlier fields, and only this file knows where.
 
@@ -151,20 +151,10 @@ func (c *codec) leaveOut(fields func()) {
 	c.buf = c.buf[:at]
 }
 
-// retire ends the reading of a program from before release 3970b333. Those wrote version 5 too, and each lacks a flag
-// that the release always sets. Only the acceptors of 9d016a19 cannot be told from the release's.
-func (c *codec) retire(flagged bool) {
-	if c.reading && !c.failed && !flagged {
-		c.retired = true
-		c.require(false)
-	}
-}
-
 func (c *codec) helloVersion5(m *protocol.Hello) {
 	const flag = 1 << 40
 	version := m.Version | flag
 	uvarint(c, &version)
-	c.retire(version&flag != 0)
 	if c.reading {
 		m.Version = version &^ flag
 	}
@@ -250,7 +240,6 @@ func (c *codec) ownMark5(m *protocol.Post) {
 	if !c.reading {
 		return
 	}
-	c.retire(own.Live)
 	m.Former, own.Judge, own.Live = own.Judge, 0, false
 	m.Own = own
 	if key != "" {

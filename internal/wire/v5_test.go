@@ -73,21 +73,6 @@ func TestARecordIsInVersion5IfAndOnlyIfThatHasRoomForIt(t *testing.T) {
 	}
 }
 
-// Release 3970b333 made these too, but only as earlier programs would have.
-func TestAProgramFromBeforeTheReleaseIsToldApart(t *testing.T) {
-	file, err := os.ReadFile("testdata/retired.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for line := range strings.Lines(string(file)) {
-		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-		envelope, _ := hex.DecodeString(text)
-		if read, err := decode(envelope); err != wire.ErrRetired || len(read) > 0 {
-			t.Errorf("its %s was read as %#v, %v", name, read, err)
-		}
-	}
-}
-
 func TestVersion5HasASentenceForEachOfItsCauses(t *testing.T) {
 	for _, cause := range []protocol.Cause{protocol.Paused, protocol.NoKey} {
 		why := protocol.Why{Cause: cause, Service: "port", Reason: "in any words"}

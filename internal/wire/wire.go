@@ -19,7 +19,8 @@
 //
 // A session's handshake agrees on the latest [protocol.Version] that both ends know, and
 // [protocol.Identity.Speaks] tells a machine which. A record is written in the oldest version that has room for it, so
-// an earlier release can read a disk until something is saved that it would misunderstand. v5.go has version 5.
+// an earlier release can read a disk until something is saved that it would misunderstand. v5.go has version 5,
+// which is only for disks.
 //
 // To add a field, put it in [codec.since]. To add a message, give it a tag, after the last. Never carry a fact in another's field.
 // Once a version is released, anything that a peer must not pass over, or that is saved, takes a new one.
@@ -38,9 +39,6 @@ var (
 	ErrMalformed = errors.New("wire: malformed envelope")
 	// ErrVersion means that the envelope was written by a build with another format.
 	ErrVersion = errors.New("wire: unknown format version")
-	// ErrRetired means that the sender is of a release that this one does not work with.
-	ErrRetired = errors.New("is from before release 0.1.0, and cannot work with later ones: " +
-		"upgrade it, which keeps all its data; see docs/guides/upgrading.md")
 )
 
 // An Encoder builds one envelope at a time. The zero value is ready to use, and writes the latest version.
@@ -161,7 +159,7 @@ func (d *Decoder) DecodeAtMost(envelope []byte, maxItems int, f func(protocol.Me
 			c.leaveFrame(rest)
 		}
 		if !c.count(1) || c.traced {
-			return items, c.err()
+			return items, ErrMalformed
 		}
 		switch items = c.items; {
 		case m != nil:
@@ -199,13 +197,6 @@ func (d *Decoder) DecodeList(blob []byte) (list protocol.List, err error) {
 		return protocol.List{}, ErrMalformed
 	}
 	return list, nil
-}
-
-func (c *codec) err() error {
-	if c.retired {
-		return ErrRetired
-	}
-	return ErrMalformed
 }
 
 // VersionOf returns the version of an envelope, a record or a list.

@@ -15,7 +15,7 @@ import (
 // docs/guides/upgrading.md says why these are the commits.
 const (
 	// oldestCompatible is the oldest build from which a running cluster can be upgraded.
-	oldestCompatible = "3970b3339c09939e228b0ca22256f659a6c0277a"
+	oldestCompatible = "aeb32630767600484a982947a759e541df75fb67"
 	// lastIncompatible has the formats before today's. This build must refuse its data and its processes.
 	lastIncompatible = "df0bf7aff9b945c2e12bd6887455d78f5775458e"
 )

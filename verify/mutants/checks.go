@@ -49,7 +49,7 @@ var checks = []check{
 	{"store conformance", []string{store, log}, false, goTest(store, "TestConformance")},
 	{"new epochs", []string{store}, false, goTest(store, "TestNoEpochThatHasAPartIsTakenForNew")},
 	{"earlier stores", []string{store}, false, goTest(store, "TestARepairSparesTheRows.*")},
-	{"earlier programs", []string{"internal/wire"}, false, goTest("internal/wire", "TestAProgramFromBefore.*")},
+	{"earlier programs", []string{"internal/node"}, false, goTest("internal/node", "TestAProgramFromBefore.*")},
 	{"table of work", []string{steps}, false, goTest(steps, "TestWorkThat.*|TestADeclineAtOneShard.*")},
 	{"simulator with steps", []string{protocol, steps}, false, simulate(stepsSeeds)},
 	{"SDK's steps", []string{steps, service, client}, false, goTest("internal/apitest", "TestWorkThat.*|TestAKey.*|TestReadYourWrites.*|TestWorkCommits.*|TestResults.*|TestOnlyItsOwnClient.*")},

@@ -70,8 +70,8 @@ var shardBugs = []bug{
 	{"earlier-update-not-spared", "A repair deletes a row that a program from before shards may have updated.", []edit{
 		{store, "	if !db.hasFormat3() {", "	if true {"},
 	}},
-	{"old-service-is-served", "An acceptor works with a service from before release 3970b333.", []edit{
-		{"internal/wire", "	c.retire(own.Live)\n", ""},
+	{"old-service-is-served", "An acceptor works with a program from before release aeb32630.", []edit{
+		{"internal/node", "err == nil && o.version == 0", "false"},
 	}},
 	{"restored-shard-serves", "A restored shard serves the slots that its backup had.", []edit{
 		{shard, "return r.Phase == Doubted || r.Phase.Owned() && r.Tenure != s.Tenure", "return false"},

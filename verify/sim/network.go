@@ -54,22 +54,22 @@ func (p *process) emit(to netip.AddrPort, packet []byte) {
 	}
 }
 
-const handshakesIn5 = "handshakes in version 5"
+const handshakesIn6 = "handshakes in version 6"
 
 // Dial and Accept implement [transport.Handshaker].
 func (p *process) Dial(string) transport.Handshake { return p.handshake(true) }
 func (p *process) Accept() transport.Handshake     { return p.handshake(false) }
 
 func (p *process) handshake(dialer bool) *virtual.Handshake {
-	const offering = 9 // the length of a hello that offers version 6
+	const offering = 9 // the length of a hello that offers the latest version
 	hello := binary.BigEndian.AppendUint64([]byte{byte(p.index)}, p.w.rand.Uint64())
 	starts := (p.life + 1) / 2
 	if p.w.upgrades && starts <= p.index%3 {
-		hello = append(hello, 5)
-		p.w.counters[handshakesIn5]++
+		hello = append(hello, 6)
+		p.w.counters[handshakesIn6]++
 	}
 	return &virtual.Handshake{
-		Dialer: dialer, Hello: hello, Version5: func(hello []byte) bool { return len(hello) > offering },
+		Dialer: dialer, Hello: hello, Earlier: func(hello []byte) bool { return len(hello) > offering },
 		Sender: func(hello []byte) *x509.Certificate { return p.w.processes[hello[0]].certificate },
 	}
 }

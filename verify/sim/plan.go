@@ -68,7 +68,7 @@ type plan struct {
 	resumes      bool // see [FirstResumeSeed]
 	losesWrites  bool // see lost_writes.go
 	losesAZone   bool // see lost_zone.go
-	upgrades     bool // each process speaks version 5 for its first lives
+	upgrades     bool // each process speaks version 6 for its first lives
 	drains       bool // all state must drain at the end
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// A process that speaks version 5 runs today's rules, but is sent only what release 3970b333 would be.
+// A process that speaks version 6 runs today's rules, but is sent only what release aeb32630 would be.
 func TestSeedsInWhichProcessesAreUpgradedAsTheyRestart(t *testing.T) {
 	for _, first := range []uint64{1, FirstStepsSeed, FirstRestoreSeed, FirstRivalSeed, FirstEvenSeed + 1} {
 		for seed := first; seed < first+4; seed++ {
@@ -15,8 +15,8 @@ func TestSeedsInWhichProcessesAreUpgradedAsTheyRestart(t *testing.T) {
 				if broken := w.attempt(w.run); broken != nil {
 					t.Error(broken)
 				}
-				if w.counters[handshakesIn5] == 0 {
-					t.Error("nobody spoke version 5")
+				if w.counters[handshakesIn6] == 0 {
+					t.Error("nobody spoke version 6")
 				}
 			})
 		}

@@ -14,8 +14,8 @@ type Handshake struct {
 	Dialer bool
 	Hello  []byte // names this process, and has a nonce
 	Sender func(hello []byte) *x509.Certificate
-	// Version5, if set, reports whether a hello's sender offers no protocol, as release 3970b333 does.
-	Version5 func(hello []byte) bool
+	// Earlier, if set, reports whether a hello's sender offers only the protocol of the last release.
+	Earlier func(hello []byte) bool
 
 	keys *transport.Keys
 }
@@ -24,8 +24,9 @@ type Handshake struct {
 func (h *Handshake) Step(flight []byte) ([]byte, *transport.Keys, error) {
 	keys := func(transcript ...[]byte) *transport.Keys {
 		keys := &transport.Keys{Secret: sha256.Sum256(slices.Concat(transcript...)), Peer: h.Sender(flight)}
-		if h.Version5 == nil || !h.Version5(h.Hello) && !h.Version5(flight) {
-			keys.Protocol = node.Protocol
+		keys.Protocol = node.Protocol
+		if h.Earlier != nil && (h.Earlier(h.Hello) || h.Earlier(flight)) {
+			keys.Protocol = node.EarlierProtocol
 		}
 		return keys
 	}

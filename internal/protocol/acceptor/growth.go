@@ -114,9 +114,6 @@ func (gs *groups) welcome(s *session) (outsider bool) {
 	if outsider {
 		gs.outsiders = append(gs.outsiders, s)
 	}
-	if s.Group < gs.cfg.Group && !s.Speaks(protocol.Version6) { // it hands its record over only after a Hello
-		gs.net.Send(s.peer, protocol.Hello{})
-	}
 	return outsider
 }
 

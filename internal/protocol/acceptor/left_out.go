@@ -3,7 +3,6 @@
 package acceptor
 
 import (
-	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -17,11 +16,8 @@ import (
 const leaveOutAfter = 500 * time.Millisecond
 
 // absentees is the members that a series would leave out if it opened now. We have a majority, so they are at most F.
-//
-// Release 3970b333 takes a member that is left out for one that has lost its disk; see package wire. That is safe, but
-// one more lost disk would then stop it, so nobody is left out while the group is known to have such a member.
 func (mt *minter) absentees() (set protocol.Members) {
-	if mt.even() || slices.ContainsFunc(mt.peers.members, func(m member) bool { return m.ofLastRelease }) {
+	if mt.even() {
 		return 0
 	}
 	wait := leaveOutAfter

@@ -33,8 +33,6 @@ type member struct {
 	session    *session // nil while disconnected, and for ourselves
 	introduced bool     // its Hello came from this session
 
-	ofLastRelease bool // its latest session spoke version 5
-
 	untold  []*series // those whose tombstones it may lack
 	catalog catalog
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -199,40 +198,8 @@ func TestASeatIsForTheSpareThatKeepsTheZonesEven(t *testing.T) {
 	}
 }
 
-func TestASeatIsNotGivenWhileAMemberOfTheLastReleaseRestarts(t *testing.T) {
-	b := newTable(nil, 1, 2, 3)
-	b.Connected(0, 5, protocol.Identity{Role: protocol.RoleAcceptor, Member: 4, Version: protocol.Version5})
-	b.hear(0, 4, protocol.Hello{Incarnation: 4})
-	b.pass(2 * patience)
-	b.Disconnected(b.now, 5)
-	for _, want := range []bool{false, true} {
-		b.pass(patience * 2 / 3)
-		if _, asked := took[protocol.SeatBallot](b.bench); asked != want {
-			t.Errorf("%v after it left, a ballot had begun: %v", b.seater.silentFor(4), asked)
-		}
-	}
-}
-
-func TestASeatIsNotGivenInAnOddGroupOrBesideTheLastRelease(t *testing.T) {
+func TestASeatIsNotGivenInAnOddGroup(t *testing.T) {
 	if err := newBench().Offer(0, firstSpare); !errors.Is(err, ErrOddGroup) {
 		t.Errorf("a group of three answers %v", err)
-	}
-	for name, old := range map[string]protocol.Identity{
-		"acceptor 4":  {Role: protocol.RoleAcceptor, Member: 4},
-		"acceptor 16": {Role: protocol.RoleAcceptor, Group: 1},
-		"client/web":  {Role: protocol.RoleClient, Holder: "client/web"},
-	} {
-		b := newTable(nil, 1, 2, 3)
-		old.Version = protocol.Version5
-		b.Connected(0, 99, old)
-		b.pass(2 * patience)
-		_, asked := took[protocol.SeatBallot](b.bench)
-		if err := b.Offer(b.now, firstSpare); asked || !strings.HasPrefix(fmt.Sprint(err), name+" runs release 0.1.0") {
-			t.Errorf("beside %s it began a ballot: %v, and tells the spare: %v", name, asked, err)
-		}
-		b.Disconnected(b.now, 99)
-		if !sendsWithin[protocol.SeatBallot](b.bench, time.Second) {
-			t.Errorf("once %s has gone, it still begins no ballot", name)
-		}
 	}
 }

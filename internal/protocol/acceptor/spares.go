@@ -75,26 +75,10 @@ func (a *Acceptor) Offer(now protocol.Time, spare protocol.Spare) error {
 	return st.obstacle()
 }
 
-// obstacle is what keeps us from giving any seat. Release 3970b333 cannot connect to a machine that has been given one.
+// obstacle is what keeps us from giving any seat.
 func (st *seater) obstacle() error {
 	if !st.active() {
 		return errNotActive
-	}
-	const old = "%s runs release 0.1.0, which cannot connect to a spare: upgrade it, and spares are then used"
-	for i := range protocol.Member(st.cfg.Size) {
-		if m := &st.peers.members[i]; m.ofLastRelease && (m.session != nil || st.silentFor(i) < st.cfg.SpareAfter) { // it may only be restarting
-			return fmt.Errorf(old, fmt.Sprint("acceptor ", st.cfg.Group.Acceptor(i)))
-		}
-	}
-	for _, s := range st.groups.outsiders {
-		if s.Group != st.cfg.Group && !s.Speaks(protocol.Version6) {
-			return fmt.Errorf(old, fmt.Sprint("acceptor ", s.Group.Acceptor(s.Member)))
-		}
-	}
-	for _, s := range st.peers.subscribers {
-		if !s.Speaks(protocol.Version6) {
-			return fmt.Errorf(old, s.Holder)
-		}
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // released is the oldest commit from which a running cluster can be upgraded. See docs/guides/upgrading.md.
-const released = "3970b333"
+const released = "aeb32630"
 
 const root, appPackage = "../../..", "verify/e2e/upgrade/app"
 

@@ -10,8 +10,8 @@ import (
 	"github.com/keelwright/keelwright/verify/e2e/upgrade/app/order"
 )
 
-// checkNames upgrades and restarts a service while one acceptor after another is away. Its store has no note of its
-// name, and never meets all three.
+// checkNames upgrades and restarts a service while one acceptor after another is away. It never
+// meets all three.
 func checkNames(t *testing.T, old, current build) {
 	f := newFleetWith(t, nil)
 	f.init(old)

@@ -16,16 +16,16 @@ import (
 	"github.com/keelwright/keelwright/verify/e2e/upgrade/app/order"
 )
 
-const refusal = "is from before release 0.1.0"
+const refusal = "is from before release 0.2.0"
 
 // A loaded cluster of an earlier commit has its acceptors upgraded, and its other programs are left behind for a while.
 func TestProgramsFromBeforeTheReleaseAreRefusedAndTheirDataOpens(t *testing.T) {
 	t.Parallel()
 	current := compile(t, root, "current")
-	for commit, tag := range map[string]string{"28b0bb78": "old", "9d016a19": "later"} {
+	for commit, tag := range map[string]string{"28b0bb78": "old", "9d016a19": "later", "3970b333": "later"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			oldest := commit == "28b0bb78" // whose acceptors and clients can be told apart too
+			oldest := commit == "28b0bb78"
 			b := startOld(t, compile(t, checkOut(t, commit, appPackage), tag))
 			stop := b.run()
 			defer stop()
@@ -34,20 +34,18 @@ func TestProgramsFromBeforeTheReleaseAreRefusedAndTheirDataOpens(t *testing.T) {
 
 			if oldest {
 				b.refuseSix(current)
-				b.replace(acceptors[1], current)
-				b.awaitRefusal(acceptors[1], acceptors[0])
-				b.awaitRefusal(acceptors[1], acceptors[2])
 			}
+			b.replace(acceptors[1], current)
+			b.awaitRefusal(acceptors[1], acceptors[0])
+			b.awaitRefusal(acceptors[1], acceptors[2])
 			for _, name := range acceptors {
 				b.replace(name, current)
 			}
-			var holders []string
+			holders := []string{"client/client"}
 			for _, service := range order.Services {
 				holders = append(holders, "service/"+service)
 			}
-			if oldest { // whose programs do not log why they are refused
-				holders = append(holders, "client/client")
-			} else {
+			if !oldest { // whose programs do not log why they are refused
 				b.awaitRefusal("postgres-0", "service/postgres")
 			}
 			b.await("the status to name them", func(ctx context.Context) error { return b.showsRefusals(ctx, holders) })

@@ -85,7 +85,6 @@ func startOld(t *testing.T, old build) *book {
 
 // rollBack does as the guide says, to one acceptor and to every service and client.
 func (b *book) rollBack(old build) {
-	b.exec("mariadb", `UPDATE keelwright_format SET version = 4`)
 	for _, name := range append([]string{acceptors[0]}, users...) {
 		if must(b.T, b.processes[name].Stop()); name == acceptors[0] {
 			time.Sleep(time.Second) // so that the others open series that leave it out, which the old build must close too
