@@ -95,7 +95,7 @@ func goTest(dir, tests string) func(context.Context, tree) (finding, error) {
 		test, subtest, _ := strings.Cut(cmp.Or(t.only, tests), "/")
 		packages, err := packagesWith(filepath.Join(t.root, dir), test)
 		if t.only != "" && (err != nil || !regexp.MustCompile("^("+tests+")$").MatchString(test)) {
-			return finding{}, nil // the record is stale, and the control has not run that test
+			return finding{}, nil // the record is stale
 		} else if err != nil {
 			return finding{}, err
 		}
@@ -190,7 +190,7 @@ func simulate(seeds *string) func(context.Context, tree) (finding, error) {
 		var first, last, seed uint64
 		_, err := fmt.Sscanf(*seeds+" "+t.only, "%d..%d %d", &first, &last, &seed)
 		if err != nil || seed < first || seed > last {
-			return finding{}, nil // the control has not run that seed
+			return finding{}, nil // the record is stale
 		}
 		return t.simulate(ctx, t.only+".."+t.only)
 	}

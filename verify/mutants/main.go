@@ -4,7 +4,8 @@
 //
 //	go run ./verify/mutants [-all] [-real] [-only REGEXP] [-seeds 1..200] [-record]
 //
-// The test or seed that catches each bug is on record, and is tried first.
+// The test or seed that catches each bug is on record, and is tried first. Each that catches one must then pass
+// with no bug planted. The other tests and seeds of the checks are run by their own packages.
 //
 // A bug is a text substitution that the go command's -overlay flag applies while it compiles, so
 // the product holds no trace of any. Most share one build, in which a variable turns one of them on.
@@ -99,10 +100,10 @@ func run(ctx context.Context) error {
 	found := make([]catch, len(bugs))
 	var g errgroup.Group
 	g.SetLimit(*parallel)
-	for n := range bugs {
-		// The control takes longest, and after it the last bugs, which only the last checks catch.
-		i := (len(bugs) - n) % len(bugs)
-		b := bugs[i]
+	for i, b := range slices.Backward(bugs) { // the last bugs take longest, since only the last checks catch them
+		if b.name == control.name && !exhaustive() {
+			continue
+		}
 		g.Go(func() error {
 			began := time.Now()
 			rows[i], found[i], errs[i] = try(ctx, shared, held[b.name], b, checks, catches[b.name])
@@ -114,6 +115,9 @@ func run(ctx context.Context) error {
 		})
 	}
 	_ = g.Wait()
+	if !exhaustive() {
+		rows[0], errs[0] = tryControl(ctx, shared, checks, found)
+	}
 	printTable(bugs, checks, rows)
 	if *record {
 		for i, b := range bugs {
@@ -165,6 +169,32 @@ func try(ctx context.Context, shared *build, held bool, b bug, checks []check, k
 	return row, first, err
 }
 
+// tryControl repeats each catch with no bug planted, and returns the control's row of the table.
+func tryControl(ctx context.Context, shared *build, checks []check, catches []catch) ([]string, error) {
+	row := make([]string, len(checks))
+	var g errgroup.Group
+	g.SetLimit(*parallel)
+	for i, c := range checks {
+		tried := map[string]bool{}
+		for _, found := range catches {
+			if found.check != c.name || tried[found.by] {
+				continue
+			}
+			row[i], tried[found.by] = missed, true
+			g.Go(func() error {
+				again, err := c.run(ctx, tree{build: shared, bug: control.name, workers: 1, only: found.by})
+				if err == nil && again.text != "" {
+					err = fmt.Errorf("%s, %s: %w", c.name, again.by, errControl)
+				}
+				return err
+			})
+		}
+	}
+	return row, g.Wait()
+}
+
+var errControl = errors.New("a check fails with no bug planted, so its findings mean nothing")
+
 // calls reports whether a bug calls for a check.
 func (b bug) calls(c check, caught bool) bool {
 	switch {
@@ -183,7 +213,7 @@ func caught(row []string) bool {
 func judge(b bug, row []string) error {
 	switch caught := caught(row); {
 	case b.name == control.name && caught:
-		return errors.New("a check fails with no bug planted, so its findings mean nothing")
+		return errControl
 	case b.name != control.name && !caught:
 		return fmt.Errorf("nothing caught %s: a check needs strengthening", b.name)
 	}
