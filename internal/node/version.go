@@ -3,7 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/keelwright/keelwright/internal/protocol"
 )
@@ -21,10 +21,13 @@ var errRetired = errors.New("is from before release 0.2.0, and cannot work with 
 var versions = map[string]protocol.Version{Protocol: protocol.Version7, EarlierProtocol: protocol.Version6}
 
 // refuseRetired ends a session, and gives the reason to both ends' logs and to the operator's status.
-func (n *Node) refuseRetired(now time.Duration, o *outbox) {
+func (n *Node) refuseRetired(o *outbox) {
 	err := fmt.Errorf("%s %w", o.holder, errRetired)
 	n.stats.Refused++
-	n.warn(now, "refused a peer", "holder", o.holder, "err", err)
+	if !slices.Contains(n.retired, o.holder) { // many knock at once, and a bound on the rate would hide some for good
+		n.retired = append(n.retired, o.holder)
+		n.logger.Warn("refused a peer", "holder", o.holder, "err", err)
+	}
 	if n.OnRejected != nil {
 		n.OnRejected(o.credential, err)
 	}
