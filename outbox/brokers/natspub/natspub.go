@@ -35,8 +35,9 @@ const (
 //
 // The publisher sends nothing to a stream whose configuration falls short of the given durability.
 //
-// A stream needs file storage, the default persist mode and acknowledgements. One with interest retention gets only the
-// subjects that a consumer wants, which takes the right to $JS.API.CONSUMER.LIST.*. In nats-server 2.10 and 2.11, a
+// A stream needs file storage, the default persist mode and acknowledgements, and may not drop a subject's older events
+// for its newer ones. One with interest retention gets only the subjects that a lasting consumer wants,
+// which takes the right to $JS.API.CONSUMER.LIST.*. In nats-server 2.10 and 2.11, a
 // replicated stream that has refused an event goes on refusing it until its window for duplicates has passed. The
 // publisher is tested against 2.10 and 2.14.
 func New(js jetstream.JetStream, durability Durability) outbox.Publisher {
@@ -79,6 +80,8 @@ func (d Durability) check(stream jetstream.StreamConfig) error {
 		remedy = "make it with file storage"
 	case stream.PersistMode != jetstream.DefaultPersistMode:
 		remedy = "make it with the default persist mode"
+	case stream.MaxMsgsPerSubject > 0 && !stream.DiscardNewPerSubject: // events of all keys share a subject
+		remedy = "make it without max_msgs_per_subject, or with discard_new_per_subject"
 	case d == Replicated && stream.Replicas < 3:
 		remedy = "give it at least three replicas"
 	default:

@@ -86,6 +86,8 @@ func TestNoEventGoesToAStreamThatCouldLoseIt(t *testing.T) {
 		"in-memory": {jetstream.StreamConfig{Storage: jetstream.MemoryStorage}, natspub.ServersSyncAlways, "file storage"},
 		"async":     {jetstream.StreamConfig{PersistMode: jetstream.AsyncPersistMode}, natspub.ServersSyncAlways, "persist mode"},
 		"silent":    {jetstream.StreamConfig{NoAck: true}, natspub.ServersSyncAlways, "no_ack"},
+		"compacted": {jetstream.StreamConfig{MaxMsgsPerSubject: 1}, natspub.ServersSyncAlways, "max_msgs_per_subject"},
+		"bounded":   {stream: jetstream.StreamConfig{MaxMsgsPerSubject: 1, Discard: jetstream.DiscardNew, DiscardNewPerSubject: true}, durability: natspub.ServersSyncAlways},
 		"queue":     {stream: jetstream.StreamConfig{Retention: jetstream.WorkQueuePolicy}, durability: natspub.ServersSyncAlways},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,6 +124,30 @@ func TestAStreamWithInterestRetentionGetsOnlyWhatAConsumerWants(t *testing.T) {
 				must(stream.CreateConsumer(t.Context(), *c.consumer))
 			}
 			err := natspub.New(js, natspub.ServersSyncAlways)(t.Context(), outbox.Event{ID: "1", Topic: name + ".booked.eu"})
+			sentOrRefused(t, err, int64(must(stream.Info(t.Context())).State.Msgs), c.remedy)
+		})
+	}
+}
+
+// The server deletes such a consumer by itself, and with it the events that only it wanted.
+func TestAConsumerThatOnlyLooksAtAStreamGetsItNoEvents(t *testing.T) {
+	t.Parallel()
+	conn := must(nats.Connect(startNATS(t)))
+	defer conn.Close()
+	js := must(jetstream.New(conn))
+	for name, c := range map[string]struct {
+		consumer jetstream.ConsumerConfig
+		remedy   string
+	}{
+		"ephemeral": {jetstream.ConsumerConfig{}, "durable consumer"},
+		"named":     {jetstream.ConsumerConfig{Name: "look"}, "durable consumer"},
+		"expiring":  {jetstream.ConsumerConfig{Durable: "look", InactiveThreshold: time.Hour}, "inactive_threshold"},
+		"control":   {jetstream.ConsumerConfig{Durable: "reader"}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := must(js.CreateStream(t.Context(), jetstream.StreamConfig{Name: name, Retention: jetstream.InterestPolicy}))
+			must(stream.CreateConsumer(t.Context(), c.consumer))
+			err := natspub.New(js, natspub.ServersSyncAlways)(t.Context(), outbox.Event{ID: "1", Topic: name})
 			sentOrRefused(t, err, int64(must(stream.Info(t.Context())).State.Msgs), c.remedy)
 		})
 	}
