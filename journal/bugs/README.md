@@ -1016,3 +1016,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [ops-22007](ops-22007-a-replay-of-mysql-waited-for-itself.md) | The guide's restore of MySQL to a point in time stopped after a few hundred bookings | fixed |
 | [load-24001](load-24001-a-closing-queued-its-commits-again.md) | A closing that had to wait queued the same commits again and again | fixed |
 | [user-25009](user-25009-questions-about-keys-crowded-out-the-tries.md) | An overload of keyed calls nearly stopped a PostgreSQL service | fixed |
+| [ops-32001](ops-32001-a-move-destroys-large-objects.md) | A move destroyed the large objects of the rows that it carried | fixed |
+| [ops-32003](ops-32003-a-move-set-off-a-trigger.md) | A move set off a trigger for deleted rows, which freed sold seats | fixed |
+| [ops-32103](ops-32103-a-move-sets-off-a-trigger-in-mysql.md) | In MariaDB and MySQL, a move sets off the triggers for new and deleted rows | open |
+| [conn-31002](conn-31002-a-look-at-a-stream-lost-its-events.md) | A look at an interest stream lost the outbox's backlog | fixed |

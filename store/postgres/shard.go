@@ -140,7 +140,7 @@ func (s *Store) awaitFenceUsers(ctx context.Context) error {
 // Slots implements [shard.Work].
 func (w *work) Slots() shard.Tx {
 	t := &slotTx{SlotTx: sqlwork.SlotTx{SlotStatements: slotStatements, Session: w.Session, Before: w.asTheStore, Outside: w.store.outsideWork}}
-	t.Copier, t.ReadWide = t, t.readWide
+	t.Copier, t.ReadWide, t.Triggered = t, t.readWide, t.triggered
 	return t
 }
 

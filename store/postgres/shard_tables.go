@@ -31,6 +31,13 @@ const sharingRows = `WITH RECURSIVE below (id) AS (SELECT c.oid UNION SELECT inh
 const tableName = `CASE WHEN c.relnamespace <> quote_ident(current_schema())::regnamespace AND c.oid IN (SELECT inhrelid FROM pg_inherits)
 	THEN c.relnamespace::regnamespace || '.' ELSE '' END || c.relname`
 
+// columnText is the SQL for a column's value, in a row's hash. A large object's number counts only with its contents.
+const columnText = `CASE WHEN atttypid IN (WITH RECURSIVE numbers (id) AS (SELECT 'oid'::regtype::oid
+		UNION SELECT y.oid FROM pg_type y JOIN numbers ON id IN (y.typbasetype, y.typelem)) TABLE numbers)
+	THEN format('t.%1$I, ARRAY(SELECT sha256(lo_get(l.oid)) FROM pg_largeobject_metadata l WHERE l.oid = %2$s ORDER BY l.oid)', attname,
+		format(CASE (SELECT typcategory FROM pg_type WHERE oid = atttypid) WHEN 'A' THEN 'ANY (t.%I::oid[])' ELSE 't.%I::oid' END, attname))
+	ELSE format('t.%I', attname) END`
+
 // describeTables gives SQL for a row's key, and a [sqlwork.Table]. Columns go by their names, since shards may have
 // them in different orders.
 const describeTables = `SELECT coalesce((SELECT 'concat_ws('' '', ' || string_agg(format('t.%I', attname), ', ') || ')'
@@ -39,7 +46,7 @@ const describeTables = `SELECT coalesce((SELECT 'concat_ws('' '', ' || string_ag
 	json_build_object('Name', ` + tableName + `,
 	'From', CASE c.relkind WHEN 'p' THEN '' ELSE 'ONLY ' END || c.oid::regclass || ' AS t', 'Slot', 'keelwright_slot(t.*)',
 	'Hash', format($$('x' || encode(sha256(convert_to(%L || ROW(%s)::text, 'UTF8')), 'hex'))::bit(60)::bigint$$, ` + tableName + `,
-		(SELECT string_agg(format('t.%I', attname), ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)),
+		(SELECT string_agg(` + columnText + `, ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)),
 	'Referrers', (SELECT json_agg(json_build_object('Name', conrelid::regclass,
 		'Join', conrelid::regclass || ' AS r ON ' || (SELECT string_agg(format('r.%I = t.%I', r.attname, t.attname), ' AND ') FROM unnest(conkey, confkey) AS k (own, other)
 			JOIN pg_attribute r ON (r.attrelid, r.attnum) = (conrelid, own) JOIN pg_attribute t ON (t.attrelid, t.attnum) = (confrelid, other)),
@@ -105,11 +112,31 @@ func (t *slotTx) CheckDeclared(ctx context.Context) error {
 	return cmp.Or(err, sqlwork.RefuseUndeclared(undeclared, "keelwright_slot", "keelwright_local_tables"))
 }
 
-func (t *slotTx) Deleted(ctx context.Context) (int64, error) {
-	n, err := t.ReadNumber(ctx, `SELECT '', CASE WHEN current_setting('track_counts')::bool THEN sum(pg_stat_get_xact_tuples_deleted(oid)) ELSE -1 END::text
+// findTrigger passes over a trigger whose condition or function names [moving]. Bits of its type stand for INSERT and DELETE.
+const findTrigger = `SELECT tgname::text, '' FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid
+	WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 12 <> 0 AND NOT starts_with(tgname, 'keelwright_')
+	AND strpos(pg_get_triggerdef(g.oid) || prosrc, '` + moving + `') = 0
+	AND EXISTS (SELECT FROM ` + shardedTables + ` AND tgrelid IN (` + sharingRows + `)) ORDER BY 1 LIMIT 1`
+
+func (t *slotTx) triggered(ctx context.Context) (trigger string, written int64, _ error) {
+	found, err := t.Call(ctx, findTrigger)
+	if len(found) == 0 || err != nil {
+		return "", 0, err
+	}
+	written, err = t.count(ctx, `pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + `+deletedRows)
+	return string(found[0].Key), written, err
+}
+
+const deletedRows = `pg_stat_get_xact_tuples_deleted(oid)`
+
+func (t *slotTx) Deleted(ctx context.Context) (int64, error) { return t.count(ctx, deletedRows) }
+
+// count sums a figure of the work's over the application's tables.
+func (t *slotTx) count(ctx context.Context, figure string) (int64, error) {
+	n, err := t.ReadNumber(ctx, `SELECT '', CASE WHEN current_setting('track_counts')::bool THEN sum(`+figure+`) ELSE -1 END::text
 		FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'pg_catalog'::regnamespace`)
 	if n < 0 {
-		return 0, keelwright.Decline("it cannot check which rows a move deletes until track_counts is on")
+		return 0, keelwright.Decline("it cannot check which rows a move writes until track_counts is on")
 	}
 	return n, err
 }

@@ -197,7 +197,7 @@ func (t SlotTx) DropRows(ctx context.Context, slots shard.Range, stale []uint64,
 		}
 	}
 	repeats := t.repeats()
-	if deleted, err := t.delete(ctx, slots); err != nil {
+	if deleted, err := t.delete(ctx, slots, rows); err != nil {
 		return nil, err
 	} else if deleted > rows && t.repeats() != repeats {
 		return nil, fmt.Errorf("%w: the deletion of %v met a lock, so its rows could not be counted",
@@ -221,18 +221,38 @@ func onlyCount(tables []Table) {
 }
 
 // delete returns how many rows the server says that the application's function has deleted.
-func (t SlotTx) delete(ctx context.Context, slots shard.Range) (int64, error) {
+func (t SlotTx) delete(ctx context.Context, slots shard.Range, rows int64) (int64, error) {
 	if err := t.passGuard(ctx, slots); err != nil {
 		return 0, err
 	}
 	before, err := t.Copier.Deleted(ctx)
 	if err != nil {
 		return 0, err
-	} else if err := t.Copier.Delete(ctx, slots); err != nil {
+	} else if err := t.onlyMoving(ctx, rows, func() error { return t.Copier.Delete(ctx, slots) }); err != nil {
 		return 0, err
 	}
 	after, err := t.Copier.Deleted(ctx)
 	return after - before, err
+}
+
+// onlyMoving adds or deletes so many rows, and declines if a trigger may have written more. Such a trigger would take
+// a row that moves for one that is new or cancelled.
+func (t SlotTx) onlyMoving(ctx context.Context, rows int64, move func() error) error {
+	if t.Triggered == nil {
+		return move()
+	}
+	trigger, before, err := t.Triggered(ctx)
+	if err != nil {
+		return err
+	} else if err := move(); err != nil || trigger == "" {
+		return err
+	}
+	_, after, err := t.Triggered(ctx)
+	if err == nil && after-before > rows {
+		return keelwright.Decline("moving %d rows would write %d, and the trigger %.64q knows nothing of moves. "+
+			"Nothing was changed: have it look at current_setting('keelwright.moving', true)", rows, after-before, trigger)
+	}
+	return err
 }
 
 func (t SlotTx) repeats() int64 {

@@ -203,6 +203,9 @@ type SlotTx struct {
 	ReadWide func(ctx context.Context, slots shard.Range, from string, limit int) ([]shard.Row, error)
 	// Repeats, if there is one, counts the statements that were undone and sent again. [Copier.Deleted] has both attempts.
 	Repeats func() int64
+	// Triggered, if there is one, names a trigger of the application's that a move sets off and that knows nothing of
+	// moves. Beside one it also gives a count that rises with each row which the work writes, in any table.
+	Triggered func(context.Context) (trigger string, written int64, err error)
 }
 
 // Query runs a statement of the store's own within the work.
@@ -301,7 +304,7 @@ func (t SlotTx) Rows(ctx context.Context, slots shard.Range, cursor []byte) (_ [
 func (t SlotTx) PutRows(ctx context.Context, slots shard.Range, rows []shard.Row) error {
 	if err := t.passGuard(ctx, slots); err != nil {
 		return err
-	} else if err := t.Copier.Write(ctx, rows); err != nil {
+	} else if err := t.onlyMoving(ctx, int64(len(rows)), func() error { return t.Copier.Write(ctx, rows) }); err != nil {
 		return err
 	}
 	written, err := t.Copier.Read(ctx, slots, string(rows[0].Key), len(rows))
