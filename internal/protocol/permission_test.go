@@ -294,3 +294,18 @@ func TestNoVoteRestsOnAPartThatAnOutageHasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckThatWaitsForAFailingStoreDoesNotBlameTheAcceptors(t *testing.T) {
+	t.Parallel()
+	c, data := afterADeath(2)
+	n := c.serveVolume(data, 0)
+	p := n.Machine.(*participant.Participant)
+	c.runAmong(3*time.Second, c.acceptors[:3])
+	if why := p.Awaits(); !strings.Contains(why, "majority") { // the control
+		t.Fatalf("with a group away, it awaits %q", why)
+	}
+	p.StoreError = "the database is read-only"
+	if p.Reviewed(c.now, nil, false); !strings.Contains(p.Awaits(), "read-only") {
+		t.Errorf("after a review that failed, it awaits %q", p.Awaits())
+	}
+}

@@ -271,6 +271,9 @@ func (p *Participant) Review(floors []protocol.Epoch) {
 			trouble = p.unfitness()
 		}
 		p.runner.Turn(func(now time.Duration) {
+			if err != nil {
+				p.machine.StoreError = err.Error()
+			}
 			p.machine.Reviewed(now, held, err == nil)
 			p.trouble.reviewError = trouble
 			p.reportStuck()

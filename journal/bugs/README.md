@@ -1020,3 +1020,19 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [ops-32003](ops-32003-a-move-set-off-a-trigger.md) | A move set off a trigger for deleted rows, which freed sold seats | fixed |
 | [ops-32103](ops-32103-a-move-sets-off-a-trigger-in-mysql.md) | In MariaDB and MySQL, a move sets off the triggers for new and deleted rows | open |
 | [conn-31002](conn-31002-a-look-at-a-stream-lost-its-events.md) | A look at an interest stream lost the outbox's backlog | fixed |
+| [conn-21004](conn-21004-a-read-only-primary-went-on-voting.md) | The PostgreSQL store voted on a primary that had been made read-only, and the switchover lost those commits | fixed |
+| [conn-21003](conn-21003-the-pool-stayed-on-a-read-only-primary.md) | After a PostgreSQL switchover that left the old primary read-only, the pool denied confirmed writes | fixed |
+| [conn-21001](conn-21001-a-pooled-connection-stayed-on-a-standby.md) | Through PgBouncer, the store's pool stayed on the old primary after that had become a standby | fixed |
+| [report-26001](report-26001-a-pooled-connection-denied-confirmed-writes.md) | Behind PgBouncer, the store's pool denied confirmed writes after a switchover | fixed |
+| [conn-21005](conn-21005-a-loan-kept-its-session-writable.md) | A loan left the application's session writable on a read-only server | fixed |
+| [report-26004](report-26004-a-neighbours-read-only-flag-stopped-the-store.md) | Through PgBouncer, a read-only flag that another client left stopped the service | fixed |
+| [user-25010](user-25010-a-read-only-spell-left-joined-calls-failing.md) | Behind PgBouncer, a short read-only spell left joined calls failing until a restart | fixed |
+| [user-25005](user-25005-a-server-that-was-down-was-called-a-standby.md) | Behind PgBouncer, a database that was down was reported as a standby | fixed |
+| [user-25011](user-25011-a-read-only-database-was-blamed-on-the-acceptors.md) | A read-only database was reported as a lost majority of acceptors | fixed |
+| [conn-21002](conn-21002-waiters-filled-the-pooler.md) | Through PgBouncer, requests that waited for a held row kept its commit out for good | fixed |
+| [report-26002](report-26002-twenty-waiters-kept-an-outcome-out.md) | Behind PgBouncer, twenty waiters kept an outcome from ever being applied | fixed |
+| [conn-21006](conn-21006-an-outcome-waited-for-the-poolers-next-login.md) | With PgBouncer's defaults, a restart of one second kept locks for 14 s | fixed |
+| [report-26005](report-26005-the-root-certificate-was-read-once.md) | A store never read its `sslrootcert` again | fixed |
+| [spec-27002](spec-27002-only-the-first-hosts-password-was-read.md) | With several hosts, only the first one's line of the password file was read | fixed |
+| [lead-28007](lead-28007-a-librarys-pool-on-a-copy-took-writes.md) | A library's pool on a stale copy took ordinary writes and denied commits | fixed |
+| [conn-36001](conn-36001-a-neighbours-read-only-flag-stops-reservations.md) | Through PgBouncer, a read-only flag that another client leaves stops reservations | open |

@@ -20,7 +20,7 @@ import (
 // beforeLoan makes a session read-only outside the work's transaction, as the store's own are. That must outlast a ROLLBACK of the
 // application's, so it is committed. It divides by zero if that would commit somebody else's writes as well.
 const beforeLoan = `BEGIN; SELECT current_setting('` + readOnlyDefault + `'), 1 / (txid_current_if_assigned() IS NULL)::int,
-	set_config('` + readOnlyDefault + `', 'on', false); `
+	set_config('` + readOnlyDefault + `', NULL, true) || ' ' || set_config('` + readOnlyDefault + `', 'on', false); `
 
 var beginLoan = `; COMMIT; ` + beginPart + `; SET LOCAL ` + stage + ` = handler; ` + limitIdling + `; `
 
@@ -56,7 +56,13 @@ func (w *work) open(ctx context.Context, b *borrowed) error {
 // accept takes the results of either opening.
 func (w *work) accept(ctx context.Context, b *borrowed, row []string) error {
 	wasReadOnly, advisoryLocks, plans, sign := row[0], row[3], row[4], row[5]
-	b.restore = `SELECT set_config('` + readOnlyDefault + `', ` + quote(wasReadOnly) + `, false)`
+	// A value for the session outranks the server's, and would keep it writable after a switchover has frozen that. So the
+	// setting is reset, unless the application had made it differ.
+	value := quote(wasReadOnly)
+	if afterReset, _, _ := strings.Cut(row[2], " "); afterReset == wasReadOnly {
+		value = "NULL"
+	}
+	b.restore = `SELECT set_config('` + readOnlyDefault + `', ` + value + `, false)`
 	b.plans, b.knowsAllPlans = strings.Fields(plans), !b.isQuick
 	err := w.opened(row[6:])
 	switch {

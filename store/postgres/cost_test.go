@@ -73,8 +73,8 @@ var ways = []struct {
 	{name: "steps", limit: sqltest.Cost{Statements: 9, RoundTrips: 4, Flushes: 2}, run: twoSteps},
 	{name: "steps at a store that also takes joined calls", limit: sqltest.Cost{Statements: 11, RoundTrips: 5, Flushes: 2}, run: twoSteps},
 	{name: "joined in one transaction", limit: sqltest.Cost{Statements: 12, RoundTrips: 5, Flushes: 2}, run: joinInOneTransaction},
-	{name: "a handler through PgBouncer", probes: 3, payload: "b", limit: sqltest.Cost{Statements: 16, RoundTrips: 5, Flushes: 2}},
-	{name: "joined through PgBouncer", probes: 3, limit: sqltest.Cost{Statements: 21, RoundTrips: 5, Flushes: 2}, run: joinInOneTransaction},
+	{name: "a handler through PgBouncer", probes: 3, payload: "b", limit: sqltest.Cost{Statements: 14, RoundTrips: 5, Flushes: 2}},
+	{name: "joined through PgBouncer", probes: 3, limit: sqltest.Cost{Statements: 19, RoundTrips: 5, Flushes: 2}, run: joinInOneTransaction},
 	{name: "joined as separate statements", probes: 5, limit: sqltest.Cost{Statements: 17, RoundTrips: 7, Flushes: 2}, run: func(ctx context.Context, db *sql.DB, key string) error {
 		return joinTwoStatements(ctx, db, key)
 	}},

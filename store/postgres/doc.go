@@ -5,8 +5,9 @@
 // recovers after a crash of the service or the server. Any number of replicas may open the same
 // schema at once, and each finishes what the others leave.
 //
-// The server needs max_prepared_transactions above 0, and may be behind PgBouncer. The store keeps a few small tables, whose
-// names begin with keelwright_, and the first [Open] creates them. docs/guides/postgresql.md is the guide.
+// The server needs max_prepared_transactions above 0, and handlers may reach it through PgBouncer. The store keeps a few
+// small tables, whose names begin with keelwright_, and the first [Open] creates them.
+// docs/guides/postgresql.md is the guide.
 // The store is tested on PostgreSQL 14, 15 and 18, and with PgBouncer 1.18.
 //
 // # What joined SQL may not do

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
 
 // A session names a backend. A process id alone may be reused, so it has one of two things besides: the
@@ -79,7 +80,7 @@ func (s *Store) spare(ctx context.Context) (_ querier, release func()) {
 	defer cancel()
 	if pooled, err := s.outcomes.Acquire(waiting); err == nil {
 		return pooled, pooled.Release
-	} else if own, err := pgx.ConnectConfig(ctx, s.outcomes.Config().ConnConfig); err == nil { // the server may have no room for one
+	} else if own, err := hosts.Connect(ctx, s.outcomes.Config().ConnConfig); err == nil { // the server may have no room for one
 		return own, func() { _ = own.Close(ctx) }
 	}
 	return s.outcomes, func() {}

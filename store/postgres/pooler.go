@@ -6,11 +6,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
 
 // A pooler such as PgBouncer lends a session only until a round trip ends outside a transaction, and passes on none of
@@ -24,18 +25,16 @@ import (
 //   - A session's caches are unknown, so every part takes the guards that caches.go would spare it.
 //   - Nothing keeps a session read-only after a ROLLBACK, or takes back what SQL leaves in it. pooler_refusals.go
 //     refuses such SQL before it is sent.
+//
+// Only handlers and the application's pool go through it; see route.go.
 type pooler struct {
-	settings map[string]string      // that every entry makes
-	drop     atomic.Pointer[func()] // closes the store's connections
+	settings map[string]string // that every entry makes
 }
 
 const (
 	// entryKey is a key in a connection's custom data. Only one that leads through a pooler has it.
 	entryKey = "keelwright: entry"
 
-	// The path of pg_class has the database's id. To read pg_database would leave a held part with a lock on that.
-	thisServer = `pg_catalog.concat(extract(epoch FROM pg_catalog.pg_postmaster_start_time()), ' ',
-		pg_catalog.pg_relation_filepath(1259))`
 	foundOtherServer = "the pooler now leads to another server, or its server has restarted"
 
 	// leaveWaitsToWatcher ends an opening, and gives no row.
@@ -46,13 +45,11 @@ const (
 		WHERE name IN ('synchronous_commit', 'client_min_messages')`
 )
 
-// findPooler returns nil if a connection with some settings gets a session that has them. It takes one without.
-func findPooler(ctx context.Context, conn *pgx.Conn, settings map[string]string) (*pooler, error) {
+// isPooler reports whether a connection with some settings would get a session that lacks them. It takes one without.
+func isPooler(ctx context.Context, conn *pgx.Conn, settings map[string]string) (bool, error) {
 	var pid uint32
-	var path, role string
-	if err := conn.QueryRow(ctx, `SELECT pg_catalog.pg_backend_pid(), pg_catalog.current_setting('search_path'),
-		pg_catalog.current_setting('role')`).Scan(&pid, &path, &role); err != nil || pid == conn.PgConn().PID() {
-		return nil, err
+	if err := conn.QueryRow(ctx, `SELECT pg_catalog.pg_backend_pid()`).Scan(&pid); err != nil || pid == conn.PgConn().PID() {
+		return false, err
 	}
 	// A proxy that gives each connection a session of its own may make up the process id too.
 	config := conn.Config()
@@ -65,26 +62,19 @@ func findPooler(ctx context.Context, conn *pgx.Conn, settings map[string]string)
 	} else if sqlState(err) != "" {
 		err = nil
 	}
-	if err != nil || arrived {
-		return nil, err
-	}
-	p := &pooler{settings: maps.Clone(settings)}
-	p.settings["search_path"], p.settings["role"] = path, role // another of its clients may leave its own
-	return p, nil
+	return !arrived, err
 }
 
-// adapt is for the configuration that all of the store's connections share.
-func (p *pooler) adapt(config *pgx.ConnConfig) {
-	withoutNames(config)
+// refuseOtherServer returns an expression that fails on any server but the one that another names.
+func refuseOtherServer(name string) string {
+	return refuseIf(hosts.ThisServer+` OPERATOR(pg_catalog.<>) `+name+`::pg_catalog.text`, foundOtherServer)
+}
+
+// closeOnOtherServer closes a connection on which that has failed.
+func closeOnOtherServer(config *pgx.ConnConfig) {
 	keepsConnection := config.OnPgError
 	config.OnPgError = func(conn *pgconn.PgConn, err *pgconn.PgError) bool {
-		if err.Code == invalidText && strings.Contains(err.Message, foundOtherServer) {
-			if drop := p.drop.Load(); drop != nil {
-				go (*drop)()
-			}
-			return false
-		}
-		return keepsConnection(conn, err)
+		return keepsConnection(conn, err) && !(err.Code == invalidText && strings.Contains(err.Message, foundOtherServer))
 	}
 }
 
@@ -96,11 +86,11 @@ func withoutNames(config *pgx.ConnConfig) {
 	}
 }
 
-// giveEntries gives one to each connection of a pool, which is checked in the transaction that finds its server.
+// giveEntries gives one to each connection of a pool, which is then checked in a transaction that has entered.
 func (p *pooler) giveEntries(config *pgxpool.Config, further map[string]string) {
 	settings := maps.Clone(p.settings)
 	maps.Copy(settings, further)
-	entry := `SELECT WHERE pg_catalog.num_nulls(` + refuseIf(thisServer+` <> $1::pg_catalog.text`, foundOtherServer)
+	entry := `SELECT WHERE pg_catalog.num_nulls(` + refuseOtherServer(`$1`)
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		if !strings.HasPrefix(name, "default_") { // which a transaction that has begun does not heed
 			entry += `, pg_catalog.set_config('` + name + `', ` + quote(settings[name]) + `, true)`
@@ -109,13 +99,9 @@ func (p *pooler) giveEntries(config *pgxpool.Config, further map[string]string) 
 	entry += `) < 0`
 	check := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		found, err := conn.PgConn().Exec(ctx, beginOwn+`; SELECT `+thisServer).ReadAll()
-		if err != nil {
-			return err
-		}
-		first := statement{sql: entry, args: []string{string(found[1].Rows[0][0])}, once: true}
-		conn.PgConn().CustomData()[entryKey] = first
-		if _, err = (direct{conn}).send(ctx, script{first}); err == nil {
+		conn.PgConn().CustomData()[entryKey] = statement{sql: entry, args: []string{hosts.ServerOf(conn.PgConn())}, once: true}
+		_, err := direct{conn}.send(ctx, scriptOf(beginOwn))
+		if err == nil {
 			err = check(ctx, conn)
 		}
 		_, rollbackErr := conn.Exec(ctx, `ROLLBACK`)
@@ -137,8 +123,7 @@ func withEntries(conn *pgx.Conn, s script) (all script) {
 		switch sql := next.sql; {
 		case strings.HasPrefix(sql, `BEGIN`), sql == commitAndChain:
 			all, hasEntered = append(all, next, entry), true
-		case sql == `COMMIT`, sql == `ROLLBACK`, strings.HasPrefix(sql, prepareTransaction),
-			strings.HasPrefix(sql, commit), strings.HasPrefix(sql, rollback):
+		case sql == `COMMIT`, sql == `ROLLBACK`, strings.HasPrefix(sql, prepareTransaction):
 			all, hasEntered = append(all, next), false
 		case !hasEntered:
 			all, hasEntered = append(all, entry, next), true
@@ -152,7 +137,7 @@ func withEntries(conn *pgx.Conn, s script) (all script) {
 // afterPooledUse takes the place of resetSession, and has its columns.
 var afterPooledUse = scriptOf(`SELECT pg_catalog.pg_advisory_unlock_all(), ` + readEnd)
 
-// An ownPool runs the store's own statements. Through a pooler, each use is a transaction that has an entry.
+// An ownPool is the handlers', as the store uses it for queries of its own. Through a pooler, each use is a transaction that has an entry.
 type ownPool struct{ *pgxpool.Pool }
 
 const beginOwn = `BEGIN ISOLATION LEVEL READ COMMITTED`
@@ -176,26 +161,6 @@ func (p ownPool) AcquireFunc(ctx context.Context, use func(*pgxpool.Conn) error)
 		}
 		return confirmed(conn.Conn(), err)
 	})
-}
-
-// sendBatch lets no later statement take its locks before the first has run. Through a pooler the driver describes them
-// within the transaction, which would keep those locks while the first waited for maintenance; see [Store.inspect].
-func sendBatch(ctx context.Context, conn *pgx.Conn, b *pgx.Batch) error {
-	if isThroughPooler(conn) && b.Len() > 1 {
-		if err := conn.SendBatch(ctx, &pgx.Batch{QueuedQueries: b.QueuedQueries[:1]}).Close(); err != nil {
-			return err
-		}
-		b = &pgx.Batch{QueuedQueries: b.QueuedQueries[1:]}
-	}
-	return conn.SendBatch(ctx, b).Close()
-}
-
-func (p ownPool) Exec(ctx context.Context, sql string, args ...any) (tag pgconn.CommandTag, _ error) {
-	err := p.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
-		tag, err = conn.Exec(ctx, sql, args...)
-		return err
-	})
-	return tag, err
 }
 
 // QueryRow runs its query when the row is scanned.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/keelwright/keelwright/store/internal/sqlwork"
 )
@@ -28,7 +27,6 @@ var (
 
 	errPooledCommand = needsSession("a cursor WITH HOLD, or code that has a command for the session, such as PREPARE or LISTEN", "do without it")
 
-	// COMMIT PREPARED allows no local setting before it, and if it fails the pooler passes on the session as it is.
 	errPooledRole = needsSession("a transaction that ends under another role than its own, which it could not commit",
 		"end with SET LOCAL ROLE to the store's role")
 )
@@ -114,12 +112,12 @@ func (s *pooledSentry) kept() (values []string) {
 
 // Watch implements [sqlwork.ConnWatcher].
 func (s *pooledSentry) Watch(conn driver.Conn) {
-	s.conn = conn.(*stdlib.Conn).Conn().PgConn()
+	s.conn = conn.(leasedConn).Conn().PgConn()
 	s.first = s.kept()
 }
 
-func (*pooledSentry) BeforePlain(context.Context, sqlwork.Ask, string, []driver.NamedValue) error {
-	return nil
+func (s *pooledSentry) BeforePlain(ctx context.Context, _ sqlwork.Ask, statement string, _ []driver.NamedValue) error {
+	return enterBefore(ctx, s.conn, statement)
 }
 
 func (s *pooledSentry) BeforeJoined(context.Context, sqlwork.Ask, *sqlwork.Session, string, []driver.NamedValue) (string, error) {

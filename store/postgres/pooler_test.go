@@ -61,7 +61,7 @@ func poolerOfOne(t *testing.T, db *sqltest.Database) (dsn string, neighbour *pgx
 	t.Cleanup(func() { sqltest.Check(t, pooler.Close()) })
 	neighbour, err = pgx.Connect(t.Context(), pooler.DSN()+"&default_query_exec_mode=exec")
 	sqltest.Check(t, err)
-	return pooler.DSN(), neighbour
+	return pooler.StoreDSN(), neighbour
 }
 
 const sessionState = `SELECT concat((SELECT string_agg(name || setting, ' ' ORDER BY name) FROM pg_settings

@@ -148,7 +148,7 @@ func TestAPoolerThatDropsTheStoresSettingsLetsNoHandlerCommit(t *testing.T) {
 			"default_transaction_isolation, default_transaction_read_only, lock_timeout, keelwright.stage")
 	sqltest.Check(t, err)
 	t.Cleanup(func() { sqltest.Check(t, pooler.Close()) })
-	store := open(t, pooler.DSN(), func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
+	store := open(t, pooler.StoreDSN(), func(ctx context.Context, tx postgres.Tx, _ keelwright.Request) error {
 		_, err := tx.Exec(ctx, change+`; COMMIT`)
 		return err
 	})

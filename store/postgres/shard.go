@@ -43,19 +43,9 @@ var slotStatements = sqlwork.SlotStatements{
 const drainSlots = `WITH gone AS (DELETE FROM keelwright_claim WHERE k IN (%s) RETURNING *) INSERT INTO keelwright_claim SELECT * FROM gone RETURNING k, value`
 
 func (s *Store) outsideWork(f func(sqlwork.Querier) error) error {
-	db := stdlib.OpenDBFromPool(s.outcomes.Pool)
+	db := stdlib.OpenDBFromPool(s.outcomes)
 	defer db.Close()
-	if s.pooler == nil {
-		return f(db)
-	}
-	ctx, cancel := s.watch.Bound(context.Background())
-	defer cancel()
-	tx, err := claimsDB{db, s}.BeginTx(ctx, nil)
-	if err != nil {
-		return err
-	}
-	defer tx.Rollback() // a store that is no shard only reads
-	return f(tx)
+	return f(db)
 }
 
 // InitSlots is for [keelwright.Serve].

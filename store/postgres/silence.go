@@ -19,6 +19,7 @@ import (
 // driver would wait 15 s to close a connection that was interrupted.
 func limitWaitsForSilentHosts(config *pgxpool.Config) {
 	config.BeforeConnect = func(_ context.Context, own *pgx.ConnConfig) error {
+		hosts.RenewCertificates(&own.Config, own.ConnString())
 		var connected atomic.Bool // after which the driver dials only to cancel
 		var preparing atomic.Bool
 		own.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
@@ -58,9 +59,17 @@ func closeSoon(conn net.Conn) { time.AfterFunc(hosts.Limit, func() { _ = conn.Cl
 
 // dialLine makes the connection of the store's watch.
 func (s *Store) dialLine(ctx context.Context) (sqlstore.Line, error) {
-	conn, err := pgx.ConnectConfig(ctx, s.outcomes.Config().ConnConfig)
+	conn, err := hosts.Connect(ctx, s.outcomes.Config().ConnConfig)
 	if err != nil {
 		return sqlstore.Line{}, err
 	}
-	return sqlstore.Line{Ping: conn.Ping, Close: func() { _ = conn.Close(context.Background()) }}, nil
+	// A switchover breaks no connection, and every call may be waiting on the old primary. So the watch has the lease renewed.
+	ping := func(ctx context.Context) error {
+		s.lease.Refresh()
+		if primary := s.lease.Last(); primary != "" && primary != hosts.ServerOf(conn.PgConn()) {
+			return sqlstore.ErrNotPrimary
+		}
+		return conn.Ping(ctx)
+	}
+	return sqlstore.Line{Ping: ping, Close: func() { _ = conn.Close(context.Background()) }}, nil
 }

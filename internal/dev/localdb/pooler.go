@@ -18,6 +18,7 @@ import (
 // sessions for all its clients and uses them in turn, so whatever relies on keeping a session soon fails.
 type Pooler struct {
 	dir     string
+	direct  string // the keywords that lead past it
 	process *subprocess.Process
 }
 
@@ -57,6 +58,7 @@ func (p *Pooler) start(server Address, database string, settings []string) error
 	if err != nil {
 		return err
 	}
+	p.direct = fmt.Sprintf("&direct_host=%s&direct_dbname=postgres&direct_user=%s&direct_search_path=%s", server.Dir, cmp.Or(server.user, "postgres"), database)
 	config := filepath.Join(p.dir, "pgbouncer.ini")
 	if err := os.WriteFile(config, fmt.Appendf(nil, poolerConfig, server.Dir, cmp.Or(server.user, "postgres"), database, p.dir, strings.Join(settings, "\n")), 0o644); err != nil {
 		return err
@@ -80,6 +82,12 @@ func (p *Pooler) start(server Address, database string, settings []string) error
 func (p *Pooler) DSN() string {
 	return fmt.Sprintf("postgres://postgres@/pooled?host=%s&port=5432", p.dir)
 }
+
+// Dir has its socket.
+func (p *Pooler) Dir() string { return p.dir }
+
+// StoreDSN is DSN for package postgres, which also needs a direct route.
+func (p *Pooler) StoreDSN() string { return p.DSN() + p.direct }
 
 // Close kills the pooler and removes its files.
 func (p *Pooler) Close() error {

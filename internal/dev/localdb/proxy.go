@@ -164,7 +164,7 @@ func (p *Proxy) relay(client *clientConn, to Address) {
 		if client.silent.Load() {
 			continue
 		}
-		meter.sent()
+		meter.sent(buffer[:n])
 		sent := 0
 		if t := p.wanted.Load(); t != nil && bytes.Contains(buffer[:n], t.text) && p.wanted.CompareAndSwap(t, nil) {
 			if t.cuts {

@@ -1,11 +1,13 @@
 package localdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync/atomic"
 )
 
-// Traffic is what has passed through a [Proxy], on all of its connections.
+// Traffic is what has passed through a [Proxy], on all of its connections. It leaves out the renewals of a PostgreSQL store's lease.
+// Those go by the clock, at most ten times a second, so on a slow machine every part would seem to have one.
 type Traffic struct {
 	RoundTrips int // the times that a client has sent something after it last heard from the server
 	Statements int // that PostgreSQL has completed or failed; MariaDB counts its own, as Questions
@@ -25,11 +27,13 @@ func (p *Proxy) Traffic() Traffic {
 type meter struct {
 	proxy   *Proxy
 	waiting atomic.Bool // the client has spoken last
+	ignored atomic.Bool // what it said
 	unread  []byte      // the start of a message of PostgreSQL's
 }
 
-func (m *meter) sent() {
-	if !m.waiting.Swap(true) {
+func (m *meter) sent(b []byte) {
+	m.ignored.Store(bytes.Contains(b, []byte("keelwright: is this the primary?")))
+	if !m.waiting.Swap(true) && !m.ignored.Load() {
 		m.proxy.roundTrips.Add(1)
 	}
 }
@@ -47,7 +51,7 @@ func (m *meter) Write(b []byte) (int, error) {
 		if len(m.unread) < size {
 			break
 		}
-		if m.unread[0] == 'C' || m.unread[0] == 'E' { // CommandComplete or ErrorResponse
+		if (m.unread[0] == 'C' || m.unread[0] == 'E') && !m.ignored.Load() { // CommandComplete or ErrorResponse
 			m.proxy.statements.Add(1)
 		}
 		m.unread = m.unread[size:]

@@ -72,11 +72,15 @@ func (a *Anchor) reached(run string) {
 	}
 }
 
-// Reached returns the time at which a connection first led to the server that the latest did.
-func (a *Anchor) Reached() time.Time {
+// AwaitLeases follows [Anchor.Check]. It returns once no [Lease] can be left on a server that was the primary before this one.
+func (a *Anchor) AwaitLeases(ctx context.Context) error {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.reachedAt
+	left := LeaseTerm - time.Since(a.reachedAt)
+	a.mu.Unlock()
+	if left <= 0 {
+		return nil
+	}
+	return Sleep(ctx, left)
 }
 
 // A ProbeSyntax is what a [Probe] needs of its database's SQL.

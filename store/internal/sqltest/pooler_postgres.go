@@ -2,6 +2,7 @@ package sqltest
 
 import (
 	"database/sql"
+	"strings"
 	"testing"
 
 	"github.com/keelwright/keelwright/internal/dev/localdb"
@@ -16,7 +17,7 @@ func (d *Dialect) ThroughPgBouncer(t *testing.T) *Dialect {
 			"server_idle_timeout = 1", "server_fast_close = 1")
 		Check(t, err)
 		t.Cleanup(func() { Check(t, pooler.Close()) })
-		return pooler.DSN()
+		return pooler.StoreDSN()
 	}
 	return &copied
 }
@@ -26,7 +27,8 @@ func (db *Database) awaitPooler() {
 	if db.dialect.pooled == nil {
 		return
 	}
-	pool, err := sql.Open("pgx", db.DSN)
+	dsn, _, _ := strings.Cut(db.DSN, "&direct_")
+	pool, err := sql.Open("pgx", dsn)
 	Check(db.t, err)
 	defer pool.Close()
 	Eventually(db.t, "the pooler reaches the server", func() bool { return pool.Ping() == nil })

@@ -336,6 +336,16 @@ func (db *Database) Restart(settings ...string) {
 	Check(db.t, db.server.Start(settings...))
 }
 
+// RestartAfter crashes the server, and calls a function before it starts that again.
+func (db *Database) RestartAfter(outage func()) {
+	db.server.Kill()
+	outage()
+	Check(db.t, db.server.Start())
+}
+
+// Address is the server's own.
+func (db *Database) Address() localdb.Address { return db.server.Address }
+
 // Private is like [Dialect.Database], on a server that the test has to itself.
 func (d *Dialect) Private(t *testing.T) *Database {
 	server, err := localdb.New(d.Kind)

@@ -160,3 +160,5 @@ func TestAPartIsFinishedAfterThePasswordHasChanged(t *testing.T) {
 		return neverHangs{store}, err
 	})
 }
+
+func TestEachConnectionReadsItsFilesAgain(t *testing.T) { dialect.EachConnectionReadsItsFilesAgain(t) }

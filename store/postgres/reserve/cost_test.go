@@ -19,7 +19,7 @@ func TestAPartOfTwoChangesCostsNoMoreThanItDid(t *testing.T) {
 		measured := &harbor{Database: &sqltest.Database{DSN: dsn}, t: t}
 		measured.serve(takeAndBook, slots, bookings)
 		return func(n int) { measured.ok(errors.Join(measured.send(n, fmt.Sprint(n)), measured.commit(n))) }
-	}).Within(t, sqltest.Cost{Statements: 2, RoundTrips: 2, Flushes: 2})
+	}).Within(t, sqltest.Cost{Statements: 4, RoundTrips: 2, Flushes: 2}) // each batch is followed by a look at its server
 }
 
 // The server's own pg_class has over 400 rows, so a batch that scanned it would also grow with the schema.

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
 
 const (
@@ -94,7 +95,7 @@ func (j *janitor) tidy(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, choreLimit)
 	defer cancel()
 	if j.conn == nil {
-		if j.conn, err = pgx.ConnectConfig(ctx, j.config); err != nil {
+		if j.conn, err = hosts.Connect(ctx, j.config); err != nil {
 			return err
 		}
 	}

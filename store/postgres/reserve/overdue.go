@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
 
 // A batch that runs out of time has its session ended, which is as safe as a crash. Neither a cancel nor the server's statement_timeout
@@ -62,8 +63,8 @@ func (s *session) endOverdue(ctx context.Context, conn *pgconn.PgConn, id string
 func (s *session) watch(ctx context.Context, id string, limit time.Duration) *time.Timer {
 	return time.AfterFunc(limit, func() {
 		for ctx.Err() == nil {
-			if conn, err := pgconn.ConnectConfig(ctx, s.config.Config.Copy()); err == nil {
-				s.endOverdue(ctx, conn, id)
+			if conn, err := hosts.Connect(ctx, s.config); err == nil {
+				s.endOverdue(ctx, conn.PgConn(), id)
 				_ = conn.Close(ctx) // the socket is closed even if the goodbye fails
 			}
 			_ = sqlstore.Sleep(ctx, overduePause)

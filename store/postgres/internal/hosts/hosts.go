@@ -4,7 +4,6 @@ package hosts
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -17,15 +16,10 @@ import (
 // Limit is for each of several hosts, of which the first may have frozen, and for a request to cancel a statement.
 const Limit = time.Second
 
-// FindPrimary has each connection go to whichever host is the primary. A standby takes no writes, lists no prepared transactions,
-// and may not show a commit yet. It bounds the time for each host, unless the connection string has, and makes each connection [quiet].
+// FindPrimary has each connection go to whichever host is the primary; see [Validate]. It bounds the time for each
+// host, unless the connection string has, and makes each connection [quiet].
 func FindPrimary(config *pgconn.Config) {
-	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
-			return fmt.Errorf("connect to the primary, not to a standby: %w", err)
-		}
-		return nil
-	}
+	config.ValidateConnect = Validate
 	limit := sqlstore.DialLimit
 	if slices.ContainsFunc(config.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.Host != config.Host || f.Port != config.Port }) {
 		limit = Limit

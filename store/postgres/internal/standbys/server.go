@@ -14,11 +14,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
 
 // A server is one that is listed, and may be the primary itself. Concurrent callers share each look at it, on one connection.
 type server struct {
 	address  string
+	source   string         // the connection string
 	database string         // the primary's own name for it
 	config   *pgconn.Config // nil if the address is malformed
 	turn     chan struct{}  // whoever has put a token here owns the rest
@@ -39,7 +41,7 @@ type sight struct {
 }
 
 func newServer(primary *pgx.ConnConfig, address, database string) *server {
-	return &server{address: address, database: database, config: redirect(&primary.Config, address), turn: make(chan struct{}, 1)}
+	return &server{address: address, source: primary.ConnString(), database: database, config: redirect(&primary.Config, address), turn: make(chan struct{}, 1)}
 }
 
 // redirect keeps the primary's user, database and ways of using TLS. An address is a host or a socket's directory, and a port.
@@ -146,13 +148,15 @@ func (b *server) read() (err error) {
 
 // connect allows for a pooler that has another name for the database. The address may be the standby's own, or a pooler's too.
 func (b *server) connect(ctx context.Context) (*pgconn.PgConn, error) {
-	direct := b.config.Copy()
+	named := b.config.Copy()
+	hosts.RenewCertificates(named, b.source)
+	direct := named.Copy()
 	direct.Database = b.database
 	conn, err := pgconn.ConnectConfig(ctx, direct)
 	if _, refused := errors.AsType[*pgconn.PgError](err); !refused || b.database == b.config.Database {
 		return conn, err
 	}
-	conn, again := pgconn.ConnectConfig(ctx, b.config)
+	conn, again := pgconn.ConnectConfig(ctx, named)
 	if again != nil {
 		return nil, errors.Join(err, again)
 	}

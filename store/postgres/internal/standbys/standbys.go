@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelwright/keelwright/internal/standbywatch"
 	"github.com/keelwright/keelwright/store/internal/sqlstore"
+	"github.com/keelwright/keelwright/store/postgres/internal/hosts"
 )
 
 const trusted = standbywatch.Trusted
@@ -57,7 +58,9 @@ func (s *Set) CheckListed(ctx context.Context, primary *pgconn.PgConn) error {
 func (s *Set) AreFailing() bool { return s.failing.Load() }
 
 // Await follows a commit. It returns once as many standbys that sync have it as the primary waits for, or else with each one's reason.
-func (s *Set) Await(ctx context.Context, primary Primary) (err error) {
+// It takes the name of the server that has the commit, if that is known, and fails unless that is still the writable primary.
+// Otherwise a standby may have been promoted, while another went on acknowledging the old primary's commits.
+func (s *Set) Await(ctx context.Context, server string, primary Primary) (err error) {
 	defer func(caller context.Context) {
 		if caller.Err() == nil {
 			s.failing.Store(err != nil)
@@ -65,8 +68,10 @@ func (s *Set) Await(ctx context.Context, primary Primary) (err error) {
 	}(ctx)
 	var g goal
 	err = primary(ctx, func(ctx context.Context, conn *pgconn.PgConn) (err error) {
-		g, err = s.readGoal(ctx, conn)
-		return err
+		if g, err = s.readGoal(ctx, conn); err == nil && server != "" && g.primary != server {
+			return sqlstore.ErrNotPrimary
+		}
+		return cmp.Or(err, g.unfit)
 	})
 	if err != nil || g.copies == 0 {
 		return err
@@ -95,7 +100,9 @@ var errTooFew = errors.New("too few are listed")
 
 // A goal is what some of the standbys must have.
 type goal struct {
-	copies   int // 0 if nothing need be asked
+	primary  string // the name of the server that was asked
+	unfit    error  // why that is not a writable primary
+	copies   int    // 0 if nothing need be asked
 	cluster  string
 	timeline int
 	position uint64
@@ -103,25 +110,33 @@ type goal struct {
 }
 
 func (s *Set) readGoal(ctx context.Context, conn *pgconn.PgConn) (g goal, _ error) {
-	copies, err := values(ctx, conn, `SELECT coalesce(substring(lower(names) FROM $$^\s*(?:any|first)?\s*(\d+)\s*\($$)::int, 1)
-		FROM current_setting('synchronous_standby_names') AS names WHERE names <> ''`)
-	if len(copies) == 0 {
+	found, err := values(ctx, conn, hosts.FindServer+`, CASE WHEN names <> '' THEN
+		coalesce(substring(lower(names) FROM $$^\s*(?:any|first)?\s*(\d+)\s*\($$)::int, 1) END
+		FROM current_setting('synchronous_standby_names') AS names`)
+	if err != nil {
 		return g, err
+	}
+	copies := found[3]
+	if g.primary, g.unfit = hosts.Found(found[0], found[1], found[2]); copies == "" || g.unfit == hosts.ErrStandby {
+		return g, nil
 	}
 	if g.servers, err = s.listed(ctx, conn); g.servers == nil {
 		return g, err
 	}
 	row, err := values(ctx, conn, `SELECT system_identifier, pg_current_wal_flush_lsn() - '0/0',
 		left(pg_walfile_name(pg_current_wal_flush_lsn() + 1), 8), pg_has_role('pg_read_all_stats', 'USAGE'),
-		quote_ident(current_user) FROM pg_control_system()`)
+		quote_ident(current_user), `+hosts.ThisServer+` FROM pg_control_system()`)
 	if err != nil {
 		return g, err
+	}
+	if row[5] != g.primary { // a pooler has given another session
+		return g, sqlstore.ErrNotPrimary
 	}
 	if row[3] != "t" {
 		return g, fmt.Errorf("the store cannot see which primary a standby follows, and one that a failover has left behind "+
 			"would pass for a copy: run GRANT pg_read_all_stats TO %s", row[4])
 	}
-	_, err = fmt.Sscanf(copies[0]+" "+strings.Join(row[:3], " "), "%d %s %d %x", &g.copies, &g.cluster, &g.position, &g.timeline)
+	_, err = fmt.Sscanf(copies+" "+strings.Join(row[:3], " "), "%d %s %d %x", &g.copies, &g.cluster, &g.position, &g.timeline)
 	return g, err
 }
 

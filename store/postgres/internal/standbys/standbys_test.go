@@ -28,7 +28,7 @@ func TestAStandbyWithTwoAddressesCountsOnce(t *testing.T) {
 	defer conn.Close(ctx)
 	set := standbys.New(conn.Config())
 	defer set.Close()
-	err = set.Await(ctx, func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
+	err = set.Await(ctx, "", func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
 		return use(ctx, conn.PgConn())
 	})
 	if err == nil || !strings.Contains(err.Error(), "2 of the servers") {
@@ -46,7 +46,7 @@ func TestAStandbyOnAnOldTimelineDoesNotCount(t *testing.T) {
 		defer conn.Close(ctx)
 		set := standbys.New(conn.Config())
 		defer set.Close()
-		return set.Await(ctx, func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
+		return set.Await(ctx, "", func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
 			return use(ctx, conn.PgConn())
 		})
 	}

@@ -21,7 +21,7 @@ func (w *watch) Await(ctx context.Context, primary any) error {
 	} else if w.set == nil {
 		w.set = New(driven.Conn().Config())
 	}
-	err := w.set.Await(ctx, func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
+	err := w.set.Await(ctx, "", func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
 		return use(ctx, driven.Conn().PgConn())
 	})
 	if err != nil { // the pool may have a newer password by the next time
