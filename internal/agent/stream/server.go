@@ -49,6 +49,7 @@ type Server struct {
 	Service *keelwright.Service // nil if it takes no part; serves the result of [Server.Store]; see [Server.SetService]
 
 	guarded      guardedStore // or nil
+	checked      checkedStore // or nil
 	store        *store       // likewise
 	applications applications
 	logger       *slog.Logger

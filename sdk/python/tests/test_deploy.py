@@ -4,6 +4,7 @@ import unittest
 from typing import Any
 from unittest.mock import patch
 
+import psycopg
 from support import Process
 
 import keelwright
@@ -34,6 +35,14 @@ class Deploying(unittest.TestCase):
             self.assertRaisesRegex(keelwright.KeelwrightError, "read-only pool", app.kw.ready)
             make_read_only(False)
         app.kw.ready()
+
+    def test_a_pool_for_another_database_takes_no_ordinary_statement(self) -> None:
+        right, wrong = Process(self), Process(self, kwargs={"dbname": "template1"})
+        with keelwright.outside():
+            with right.pool.connection() as conn:
+                conn.execute("SELECT")
+            with self.assertRaisesRegex(psycopg.OperationalError, "another server or database"), wrong.pool.connection() as conn:
+                conn.execute("SELECT")
 
     def test_a_caller_may_try_again_for_want_of_an_agent_but_not_of_room(self) -> None:
         kw = self.enterContext(keelwright.Keelwright("/nonexistent/agent.sock"))

@@ -6,6 +6,9 @@ import type { Message } from "./wire.js";
 /** How long after a start ordinary statements wait for the agent. Later ones fail at once, or they would pile up. */
 const verdictWaitMs = 30_000;
 
+/** How long a client may be given out once it has been found to lead to the agent's primary. */
+const leaseMs = 100;
+
 /** What an agent has said of the database whose pool it borrows. */
 export class Store {
   /** Is pending until the agent's first answer, by when the acceptors have admitted the store, or for a while. */
@@ -13,6 +16,8 @@ export class Store {
   /** At a shard, is a statement that waits until any new table refuses the other shards' rows. */
   awaitGuard?: string;
   readonly #refusal: string; // a file, which the agent leaves if they refuse it
+  readonly #checked = new WeakMap<object, number>(); // when each client was last asked where it leads
+  #hello: Message = {}; // which its link keeps up to date
   #isShard?: boolean; // once the agent has answered
   #answered = (): void => {};
 
@@ -32,7 +37,16 @@ export class Store {
   greeted(hello: Message): void {
     this.#isShard = Boolean(hello.shard);
     this.awaitGuard = hello.awaitGuard;
+    this.#hello = hello;
     this.#answered();
+  }
+
+  /** Has a client run the statement that fails unless it leads to the agent's primary, unless it has just done so. */
+  async check(client: object, run: (statement: string) => Promise<void>): Promise<void> {
+    const asked = performance.now();
+    if (!this.#hello.checkStore || asked - (this.#checked.get(client) ?? -Infinity) < leaseMs) return;
+    await run(this.#hello.checkStore);
+    this.#checked.set(client, asked);
   }
 
   /** Ends the wait for an agent that will not be asked again. */

@@ -33,11 +33,14 @@ test("a pool for a copy of the database is refused, though that has the store's 
   const url = process.env.DATABASE_URL!.replace(/\/\w*\?/, "/copy?");
   await plainly("CREATE DATABASE copy");
   const [kw, pool] = another(t, { connectionString: url });
+  const copy = new pg.Pool({ connectionString: url });
+  t.after(() => copy.end());
   const tables = await plainly(`SELECT format('CREATE TABLE %I (%s)', relname, string_agg(format('%I %s', attname, atttypid::regtype), ', ' ORDER BY attnum)) AS sql
     FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace AND attnum > 0 AND NOT attisdropped GROUP BY relname`);
-  for (const { sql } of tables.rows) await plainly(sql, [], pool);
+  for (const { sql } of tables.rows) await plainly(sql, [], copy);
   await assert.rejects(kw.run((tx) => tx.db.query(insert, ["a"])), { message: /another server or database/ });
-  assert.deepEqual([await notes(), (await plainly("SELECT FROM notes", [], pool)).rowCount], [[], 0]);
+  await assert.rejects(plainly(insert, ["ordinary"], pool), { message: /another server or database/ });
+  assert.deepEqual([await notes(), (await plainly("SELECT FROM notes", [], copy)).rowCount], [[], 0]);
 });
 
 test("a value has the type that a pool's listener gives it", async (t) => {

@@ -7,6 +7,7 @@ such as an ORM's own. A connection of the lent pool also refuses code that is no
 import asyncio
 import functools
 import inspect
+import math
 import time
 from collections.abc import Generator
 from typing import Any
@@ -27,6 +28,11 @@ taken: WeakKeyDictionary[Any, Ordinary | None] = WeakKeyDictionary()
 
 _borrowers: WeakKeyDictionary[Any, Agent] = WeakKeyDictionary()
 
+LEASE = 0.1
+"""The seconds for which a connection may be used once it has been found to lead to the agent's primary."""
+
+_checked: WeakKeyDictionary[Any, float] = WeakKeyDictionary()
+
 
 def note_taken(kw: Agent, conn: Any) -> None:
     """Notes that a connection has come out of the pool that is lent to an agent."""
@@ -46,7 +52,12 @@ def _at_store(kw: Agent, conn: Any, exchange: Any) -> Any:
     """Returns an exchange with the server, unless the store may not be used so."""
     if kw._is_shard:
         refuse_at_shard()
-    return _after(kw._await_guard, conn, exchange) if kw._await_guard and _is_idle(conn) else exchange
+    if not _is_idle(conn):
+        return exchange
+    if kw._await_guard:
+        exchange = _after(kw._await_guard, conn, exchange)
+    check = kw._greeting.get("checkStore")
+    return _after_check(check, conn, exchange) if check and time.monotonic() - _checked.get(conn, -math.inf) >= LEASE else exchange
 
 
 def _is_idle(conn: Any) -> bool:
@@ -57,6 +68,16 @@ def _after(statement: str, conn: Any, exchange: Any) -> Generator[Any, Any, Any]
     error, _ = yield from run_sql(conn, statement)
     if error:
         raise error
+    return (yield from exchange)
+
+
+def _after_check(statement: str, conn: Any, exchange: Any) -> Generator[Any, Any, Any]:
+    asked = time.monotonic()
+    error, _ = yield from run_sql(conn, statement)
+    if error:
+        conn.pgconn.finish()  # so that its pool makes another, which may reach the new primary
+        raise error
+    _checked[conn] = asked
     return (yield from exchange)
 
 

@@ -133,6 +133,12 @@ final class Agent {
     }
   }
 
+  /** Returns {@link Link#checkStore} as the last agent gave it, even if that has gone. */
+  String checkStore() {
+    Link last = link;
+    return last == null ? "" : last.checkStore;
+  }
+
   /** Returns the current link, after a short wait if there is none. */
   Link link() throws IOException, InterruptedException {
     Long since = lost;

@@ -6,12 +6,16 @@ import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.postgresql.core.BaseConnection;
 
 /** Gives a scope its transaction's connection, gives code that is outside one of the pool's, and refuses any other. */
 final class JoiningDataSource implements DataSource {
@@ -22,6 +26,11 @@ final class JoiningDataSource implements DataSource {
   /** The packages of the data sources that are known to give every thread the same kind of connection. */
   private static final Set<String> POOLS = Set.of("org.postgresql.", "com.zaxxer.hikari.", "org.apache.commons.dbcp", "org.apache.tomcat.", "com.mchange.",
       "io.agroal.", "org.jboss.as.connector.", "org.jboss.jca.", "com.alibaba.druid.pool.DruidDataSource", "org.vibur.", "oracle.ucp.");
+
+  private static final long LEASE_NANOS = 100_000_000;
+
+  /** When each of the driver's connections was last asked where it leads. */
+  private final Map<BaseConnection, Long> checked = Collections.synchronizedMap(new WeakHashMap<>());
 
   private final Agent agent;
   private final DataSource plain;
@@ -85,20 +94,44 @@ final class JoiningDataSource implements DataSource {
   }
 
   private Connection forOutside(Connection taken) throws SQLException {
-    String awaitGuard = agent.awaitGuard;
-    if (!awaitGuard.isEmpty()) {
-      try (var statement = taken.createStatement()) {
-        statement.execute(awaitGuard);
-        if (!taken.getAutoCommit()) {
-          taken.rollback();
-        }
-      } catch (SQLException e) {
-        try (taken) {
-          throw e;
-        }
+    try {
+      checkStore(taken);
+      runFirst(taken, agent.awaitGuard);
+    } catch (SQLException e) {
+      try (taken) {
+        throw e;
       }
     }
     return new OutsideConnection(agent, taken).wrapper;
+  }
+
+  /** Fails unless a connection has just been found to lead to the agent's primary. */
+  private void checkStore(Connection taken) throws SQLException {
+    BaseConnection driver = taken.unwrap(BaseConnection.class);
+    long asked = System.nanoTime();
+    Long last = checked.get(driver);
+    if (last != null && asked - last < LEASE_NANOS) {
+      return;
+    }
+    try {
+      runFirst(taken, agent.checkStore());
+    } catch (SQLException e) {
+      driver.close(); // so that its pool makes another, which may reach the new primary
+      throw e;
+    }
+    checked.put(driver, asked);
+  }
+
+  private static void runFirst(Connection taken, String sql) throws SQLException {
+    if (sql.isEmpty()) {
+      return;
+    }
+    try (var statement = taken.createStatement()) {
+      statement.execute(sql);
+      if (!taken.getAutoCommit()) {
+        taken.rollback();
+      }
+    }
   }
 
   /** A request with no ticket has no key, so its rows may be another shard's. */

@@ -125,6 +125,8 @@ class PoolTest {
     theirs.execute("CREATE SCHEMA desk; CREATE TABLE notes (note text)");
     var e = assertThrows(AbortedException.class, () -> keelwright.run(t -> jdbc.update("INSERT INTO notes VALUES ('lost')")));
     assertTrue(e.getMessage().contains("another server or database"), e.getMessage());
+    var ordinary = assertThrows(RuntimeException.class, () -> Scope.outside(() -> value("1")));
+    assertTrue(ordinary.getCause().getMessage().contains("another server or database"), ordinary.toString());
     assertEquals(List.of(), theirs.queryForList("SELECT note FROM notes"));
     assertEquals(List.of(), Cluster.takeNotes("desk"));
   }
