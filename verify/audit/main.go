@@ -202,7 +202,7 @@ func auditAll() error {
 	switch err := runs.Wait(); {
 	case err != nil:
 		return err
-	case total == 0 && leftOut > 0 && !*onlySample: // scripts/test runs one at a time, and reports those left out
+	case total == 0 && leftOut > 0 && (!*onlySample || os.Getenv("CI") != ""): // elsewhere, scripts/test only reports those
 		return errors.Join(errors.New("no scenario could be run"), os.RemoveAll(root))
 	case total+leftOut == 0:
 		return fmt.Errorf("no scenario matches %q", *pattern)
