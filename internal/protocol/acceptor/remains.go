@@ -26,12 +26,37 @@ func (s *series) noteBegun(n uint32, now protocol.Time) {
 	s.begunAt[n] = now
 }
 
+// keptNotes are those of the epochs that have been spilled, whose records have none. They stay in memory, up to a bound.
+type keptNotes struct {
+	byEpoch map[protocol.Epoch][]byte
+	bytes   int
+}
+
+func (k *keptNotes) add(e protocol.Epoch, notes []byte) {
+	if len(notes) == 0 || k.bytes+len(notes) > maxKeptNotesBytes {
+		return
+	} else if k.byEpoch == nil {
+		k.byEpoch = map[protocol.Epoch][]byte{}
+	}
+	k.byEpoch[e], k.bytes = append(k.byEpoch[e], notes...), k.bytes+len(notes)
+}
+
+func (k *keptNotes) take(e protocol.Epoch) []byte {
+	notes := k.byEpoch[e]
+	delete(k.byEpoch, e)
+	k.bytes -= len(notes)
+	return notes
+}
+
 func (lg *ledger) handOnRemains(closed protocol.Closed) {
-	e := lg.epoch(closed.Epoch)
+	e, kept := lg.epoch(closed.Epoch), lg.keptNotes.take(closed.Epoch)
 	if e == nil {
 		return
 	}
 	r := Remains{Closed: closed, Instances: &e.Instances, Notes: e.notes}
+	if kept != nil {
+		r.Notes = append(kept, e.notes...)
+	}
 	if at, known := e.series.begunAt[e.name.Number]; known {
 		r.Age = lg.now - at
 		delete(e.series.begunAt, e.name.Number)
@@ -50,4 +75,10 @@ func (a *Acceptor) AllSeries() (all []protocol.Series, joined bool) {
 		all = append(all, s.Series)
 	}
 	return all, a.catchUp.joined()
+}
+
+// MintsIn reports whether a series is our own, and still in use. Of any other we hear late how far it has got.
+func (a *Acceptor) MintsIn(id protocol.SeriesID) bool {
+	s := a.minter.minting.series
+	return s != nil && s.ID == id
 }

@@ -23,6 +23,7 @@ func (lg *ledger) idle(e *epoch) bool {
 
 func (lg *ledger) spill(e *epoch) {
 	lg.stats.EpochsSpilled++
+	lg.keptNotes.add(e.name, e.notes)
 	r := e.Record(e.name)
 	r.Spilled = true
 	lg.write(r)
