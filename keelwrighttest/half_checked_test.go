@@ -189,6 +189,7 @@ func TestNoCopyOfAKeyIsDeniedUntilItsStoreIsChecked(t *testing.T) {
 	if deskService.Close(); err != nil {
 		t.Fatal(err)
 	}
+	word.FreeKeys(backup, "desk") // or its own doubt would stop the retry
 	mustStart(t, deskProfile, backup, word.For(deskProfile, backup, 1))
 	eventually(t, "control: a retry found the copy of its lost key", func() bool {
 		_, err := order()

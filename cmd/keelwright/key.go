@@ -18,6 +18,7 @@ func keyCommand() *cobra.Command {
 	var (
 		flags   adminFlags
 		service string
+		without []string
 	)
 	cmd := &cobra.Command{
 		Use:   "key CLIENT KEY",
@@ -25,9 +26,9 @@ func keyCommand() *cobra.Command {
 		Long: `Ask the services' stores about an idempotency key, which each keeps for a day unless it is
 told otherwise. No handler runs, and the key stays as it was. A result is never shown.
 
-Every service is asked, unless you name the one that keeps the key. The outcome is "committed",
-"not committed", "committed by another client", "under way" or "unknown". The exit status is 1
-for the last two.`,
+Every service is asked, even a revoked one, unless you name the one that keeps the key. The outcome
+is "committed", "not committed", "committed by another client", "under way" or "unknown". The exit
+status is 1 for the last two.`,
 		Example: `  keelwright key desk order-1 --profile prod/admin.toml
   keelwright key desk order-1 --service vessel --json | jq -r .outcome`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -37,6 +38,7 @@ for the last two.`,
 			return nil
 		},
 		RunE: flags.withOperator(func(cmd *cobra.Command, o *lost.Operator) error {
+			o.Without = without
 			stores, err := o.Stores(shard.Service(service))
 			if err != nil {
 				return err
@@ -55,6 +57,7 @@ for the last two.`,
 	}
 	flags.register(cmd)
 	cmd.Flags().StringVar(&service, "service", "", "ask only the service of this `NAME`")
+	registerWithout(cmd, &without)
 	return cmd
 }
 

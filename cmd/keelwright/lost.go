@@ -21,8 +21,9 @@ import (
 
 func lostCommand() *cobra.Command {
 	var (
-		flags  adminFlags
-		settle settlement
+		flags   adminFlags
+		settle  settlement
+		without []string
 	)
 	cmd := &cobra.Command{
 		Use:   "lost SERVICE",
@@ -34,16 +35,23 @@ application, or settled here. If the list may be incomplete, it says for which t
 That is so if the copy is older than the retention, for commits that acceptors of 0.1.0 saved or
 whose group has retired, and for the last seconds while an acceptor of three or five is away.
 
-The first run takes at least 20 seconds. Each entry has the transaction's id, its time to within
-seconds, and its other services. It also has its client and key, unless its coordinator is away or
-restarted within 20 seconds of it. In JSON, a key that is not UTF-8 is in key_base64.
+The first run takes at least 20 seconds, and longer the older the copy is. Each entry has the
+transaction's id, its time to within seconds, and its other services. It also has its client and
+key, if its coordinator still knows them. In JSON, a key that is not UTF-8 is in key_base64.
 
-The exit status is 0 only if no such part or time is left to repair or settle.`,
+A restored store takes no new idempotency key until its list is complete, and has the key of each
+part. If it cannot be, --free-keys lets keys commit, though one that was lost may then commit twice.
+
+The exit status is 0 only if no such part or time is left to repair or settle, and no key is held.`,
 		Example: `  keelwright lost vessel --profile prod/admin.toml
   keelwright lost vessel --json | jq -r '.lost[].key'
   keelwright lost vessel --settle "$id"`,
 		Args: oneArgument("the service's name"),
 		RunE: flags.withOperator(func(cmd *cobra.Command, o *lost.Operator) error {
+			if settle.as != "" && (settle.as != asMended && settle.as != asUndone || !settle.all && len(settle.ids) == 0) {
+				return fmt.Errorf("--as takes %s or %s, and goes with --settle or --settle-all", asMended, asUndone)
+			}
+			o.Without = without
 			stores, err := o.Stores(cmd.Flags().Arg(0))
 			if err != nil {
 				return err
@@ -67,6 +75,8 @@ The exit status is 0 only if no such part or time is left to repair or settle.`,
 			}
 			if len(report.Lost)+len(report.Unknown) > 0 {
 				return errors.New("the books are not whole yet: see docs/guides/restoring.md")
+			} else if len(report.KeysHeld) > 0 {
+				return errors.New("new idempotency keys are still held back: see docs/guides/restoring.md")
 			}
 			return nil
 		}),
@@ -79,7 +89,14 @@ The exit status is 0 only if no such part or time is left to repair or settle.`,
 	})
 	cmd.Flags().BoolVar(&settle.unknown, "settle-unknown", false, "say that you have dealt with the times for which the list may be incomplete")
 	cmd.Flags().BoolVar(&settle.all, "settle-all", false, "settle those times, and every part that is left")
+	cmd.Flags().StringVar(&settle.as, "as", "", "settle as `HOW`: mended, so that the transactions stand, or undone, which frees their keys if every service has lost them")
+	cmd.Flags().BoolVar(&settle.freeKeys, "free-keys", false, "let new keys commit, though the list cannot show that they were not lost")
+	registerWithout(cmd, &without)
 	return cmd
+}
+
+func registerWithout(cmd *cobra.Command, names *[]string) {
+	cmd.Flags().StringArrayVar(names, "without", nil, "leave out the service or shard of this `NAME`, which is gone for good; may be repeated")
 }
 
 // withOperator is like withClient, for a command that asks services too.
@@ -99,6 +116,15 @@ func (f *adminFlags) withOperator(run func(*cobra.Command, *lost.Operator) error
 type settlement struct {
 	ids          []keelwright.ID
 	unknown, all bool
+	as           string
+	freeKeys     bool
+}
+
+const asMended, asUndone = "mended", "undone"
+
+// chosen returns the parts of a list that it is about.
+func (s settlement) chosen(l *lost.List) []loss.Part {
+	return slices.DeleteFunc(slices.Clone(l.Parts), func(p loss.Part) bool { return !slices.Contains(s.ids, p.ID) && (!s.all || p.State != loss.Lost) })
 }
 
 func (s settlement) apply(ctx context.Context, o *lost.Operator, lists []*lost.List) (err error) {
@@ -111,6 +137,17 @@ func (s settlement) apply(ctx context.Context, o *lost.Operator, lists []*lost.L
 		}
 	}
 	for _, l := range lists {
+		if s.as == asUndone {
+			if err := o.Undo(ctx, l, s.chosen(l)); err != nil {
+				return err
+			}
+		} else if s.as == "" && l.Kept {
+			if id, may := o.MayBeUndone(ctx, l.Store, s.chosen(l)); may {
+				return fmt.Errorf("nothing was settled, since every service has lost %v: give --as %s if their data has the work, or --as %s if its caller is to send it again", id, asMended, asUndone)
+			}
+		}
+	}
+	for _, l := range lists {
 		if ids := slices.DeleteFunc(slices.Clone(s.ids), func(id keelwright.ID) bool { return !lacks(l, id) }); s.all {
 			err = errors.Join(err, o.SettleAll(ctx, l))
 		} else if len(ids) > 0 {
@@ -118,6 +155,12 @@ func (s settlement) apply(ctx context.Context, o *lost.Operator, lists []*lost.L
 		}
 		if s.unknown && err == nil {
 			err = o.SettleGaps(ctx, l)
+		}
+		if s.freeKeys && err == nil {
+			if n := len(l.Keyed()); !l.Kept && n > 0 && l.Doubt == loss.Open {
+				o.Progress(fmt.Sprintf("%s keeps no list, so the keys of %d of its parts can commit again unless another service has a copy.", l.Store, n))
+			}
+			err = o.FreeKeys(ctx, l)
 		}
 	}
 	return err
@@ -129,6 +172,8 @@ type lostReport struct {
 	Unknown  []lostGap  `json:"unknown"`
 	Repaired int        `json:"repaired"`
 	Settled  int        `json:"settled"`
+	Undone   int        `json:"undone"`
+	KeysHeld []string   `json:"keys_held"` // the stores that take no new key
 }
 
 type lostPart struct {
@@ -149,7 +194,7 @@ type lostGap struct {
 }
 
 func newLostReport(lists []*lost.List) lostReport {
-	r := lostReport{Complete: true, Lost: []lostPart{}, Unknown: []lostGap{}}
+	r := lostReport{Complete: true, Lost: []lostPart{}, Unknown: []lostGap{}, KeysHeld: []string{}}
 	for _, l := range lists {
 		for _, p := range l.Parts {
 			switch p.State {
@@ -157,6 +202,8 @@ func newLostReport(lists []*lost.List) lostReport {
 				r.Repaired++
 			case loss.WasSettled:
 				r.Settled++
+			case loss.WasUndone:
+				r.Undone++
 			default:
 				others := slices.DeleteFunc(slices.Clone(p.Services), func(name string) bool { return name == l.Store })
 				var binary []byte
@@ -168,6 +215,9 @@ func newLostReport(lists []*lost.List) lostReport {
 		}
 		for _, g := range l.Gaps {
 			r.Unknown = append(r.Unknown, lostGap{l.Store, g})
+		}
+		if l.Doubt == loss.Open {
+			r.KeysHeld = append(r.KeysHeld, l.Store)
 		}
 		r.Complete = r.Complete && len(l.Gaps) == 0 && !l.GaveUp
 	}
@@ -204,6 +254,11 @@ func (r lostReport) print(w io.Writer, lists []*lost.List) {
 			fmt.Fprintln(w, "The list may be incomplete for some time, which an operator has settled.")
 		default:
 			fmt.Fprintln(w, "The list is complete.")
+		}
+		if l.Doubt == loss.Open {
+			fmt.Fprintln(w, "It takes no new idempotency key, since its list may lack one that it has lost. Repair each part that has no client, and if that is not enough, give --free-keys.")
+		} else if l.Doubt == loss.Freed {
+			fmt.Fprintln(w, "Its keys have been freed, so one that it has lost, and that is on no list, commits again unless another service has a copy.")
 		}
 		if !l.Kept && !l.IsWhole() {
 			fmt.Fprintln(w, "Its store cannot keep this list, so save it. Repair the data by hand, and then give --settle-all.")

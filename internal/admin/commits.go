@@ -24,13 +24,18 @@ type Epochs struct {
 // A Series is a run of epochs.
 type Series struct {
 	ID      protocol.SeriesID `json:"id"`
-	Used    uint32            `json:"used"`    // no id has been minted from this epoch on
+	Used    uint32            `json:"used"`    // as far as it has heard, no id has been minted from this epoch on
 	Expired uint32            `json:"expired"` // the retention has passed below this one
 	// Lost says that some of its epochs will never close, since a majority of their disks were lost.
 	Lost bool `json:"lost,omitempty"`
 	// Dropped is the epochs whose lists have gone, and Named says that the service may have had a part in one of them.
 	Dropped protocol.Ranges `json:"dropped,omitempty"`
 	Named   bool            `json:"named,omitempty"`
+
+	// An earlier release leaves out the rest.
+	NamedBelow uint32 `json:"named_below,omitempty"` // the service had no part in a dropped epoch from this one on
+	Reach      uint32 `json:"reach,omitempty"`       // no epoch from this one on exists yet
+	Minting    bool   `json:"minting,omitempty"`     // this acceptor is minting in it, so it alone is sure of Used
 }
 
 // Commits is what one acceptor has kept of a service's commits in a range of epochs.

@@ -66,10 +66,11 @@ func checkKeyAt(service, key string) error {
 // firstTry looks for an earlier commit after our own tries have failed, perhaps because of it. If
 // there has been none, it returns their error. It waits while another try has the key reserved.
 func (c *Client) firstTry(ctx context.Context, p *plan, failure error) (commit, error) {
+	p.sawCopy = false
 	done, err := c.findEarlier(ctx, p, failure)
-	if isUnapplied(err) {
+	if p.sawCopy {
 		// We hold no reservation, so the copy may be of a try that has committed since the key was found free. The key is
-		// lost only if its store lacks it after the copy has been seen.
+		// lost, or has expired, only if its store lacks it after the copy has been seen.
 		return c.findEarlier(ctx, p, failure)
 	}
 	return done, err
@@ -87,7 +88,7 @@ func (c *Client) findEarlier(ctx context.Context, p *plan, failure error) (commi
 	switch why := reply.Failure; {
 	case err != nil:
 		return commit{}, &api.UnknownError{Err: err}
-	case why != nil && why.Cause == protocol.Invalid && why.Reason == api.ErrPlainStore.Error():
+	case steps.IsPlainStore(reply, api.ErrPlainStore.Error()):
 		return commit{}, fmt.Errorf("%w: service %q, which is to keep the key: %s", api.ErrInvalid, why.Service, why.Reason)
 	case why != nil: // even "no such service", which an acceptor also says if it has lost its disk while the service is away
 		return commit{}, &api.UnknownError{Err: textOf(why)}
@@ -154,6 +155,10 @@ func (p *plan) readKept(kept []byte) (commit, error) {
 	id, record, err := steps.DecodeKept(kept)
 	if err != nil {
 		return commit{}, &api.UnknownError{Err: fmt.Errorf("what is kept under the key cannot be read: %w", err)}
+	}
+	if p.request != nil && bytes.Equal(record.Request, steps.UnstatedRequest) {
+		return commit{}, &api.UnknownError{Err: fmt.Errorf("the key has committed in %v, which was lost and has been repaired, and nothing shows whether that was this request. "+
+			"This try has applied nothing", api.ID(id.Bytes()))}
 	}
 	if !p.isRepair() && p.differsFrom(record) {
 		return commit{}, &api.UnknownError{Err: fmt.Errorf("%w, in transaction %s", api.ErrKeyReused, api.ID(id.Bytes()))}

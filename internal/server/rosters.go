@@ -68,6 +68,7 @@ func (s *server) Epochs(ctx context.Context, service string) (admin.Epochs, erro
 			out.Series = append(out.Series, admin.Series{
 				ID: x.ID, Used: min(x.Current+1, x.Reach), Expired: x.Expired, Lost: x.Unrecoverable,
 				Dropped: x.Dropped, Named: retention.MayHaveCommitted(x.Named, 0, []string{service}),
+				NamedBelow: retention.NamedBelow(x.Named, service), Reach: x.Reach, Minting: b.Acceptor.MintsIn(x.ID),
 			})
 		}
 		return out

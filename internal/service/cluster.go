@@ -22,6 +22,8 @@ const moveVariable = "KEELWRIGHT_STORE_MOVE"
 // backupSuffix ends that setting if the store has gone back in time, which only its operator can know.
 const backupSuffix = "/backup"
 
+func movesABackup() bool { return strings.HasSuffix(os.Getenv(moveVariable), backupSuffix) }
+
 func (p *Participant) readTenure(ctx context.Context) (identity.Tenure, error) {
 	return identity.ReadTenure(p.profile.Cluster, func(mark protocol.Epoch) (bool, error) { return p.hasMark(ctx, mark) })
 }
@@ -52,9 +54,7 @@ func (p *Participant) joinCluster(ctx context.Context, storeID uint64) (err erro
 	if strings.TrimSuffix(os.Getenv(moveVariable), backupSuffix) == move {
 		return p.giveUp(ctx, held)
 	}
-	if p.verdicts != nil {
-		advice = "If it has been restored from a backup, add " + backupSuffix + " to the setting that follows, or its ledger's consumers may skip entries. " + advice
-	}
+	advice = "If it has been restored from a backup, add " + backupSuffix + " to the setting that follows, or the keys that it has lost can commit again. " + advice
 	return fmt.Errorf("%w: it belongs to another cluster, and this one would abort the %d parts that it holds. Check the profile and the connection string. "+
 		"%s start it once with %s=%s", api.ErrWrongStore, len(held), advice, moveVariable, move)
 }

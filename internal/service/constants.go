@@ -23,6 +23,9 @@ const (
 	// leaseCheckInterval is the least time between two searches for work whose lease has run out.
 	leaseCheckInterval = 50 * time.Millisecond
 
+	// listReadWidth is how many claims of a list of lost parts are read at once.
+	listReadWidth = 4
+
 	// Claims are kept this much longer than the retention, which for an outcome begins only when its epoch closes.
 	claimGrace = time.Minute
 

@@ -94,6 +94,7 @@ func (p *Participant) noteChecked() {
 	} else {
 		f.cleared.Store(unchecked)
 	}
+	p.retention.Store(int64(p.host.machine.Retention))
 	p.host.storeSilent.Store(p.machine.StoreIsSilent())
 	if what := p.machine.Awaits(); what == "" {
 		f.awaits.Store(nil)

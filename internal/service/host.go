@@ -112,7 +112,7 @@ func (h *Host) handle(_ protocol.Time, key steps.Key, r steps.Request, span *pro
 	case r.Kind == steps.Await || r.Kind == steps.Fetch || r.Kind == steps.Operate:
 		h.query(key, r, route)
 	case h.store == nil:
-		h.machine.Respond(route, steps.Failed(&protocol.Why{Cause: protocol.Invalid, Service: key.Service, Reason: api.ErrPlainStore.Error()}))
+		h.machine.Respond(route, steps.PlainStore(key.Service, api.ErrPlainStore.Error()))
 	case r.Kind == steps.Check || r.Kind == steps.FindCopy:
 		h.query(key, r, route)
 	case r.Kind == steps.Release:

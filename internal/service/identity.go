@@ -66,6 +66,11 @@ func (p *Participant) claim() error {
 	} else if err != nil {
 		return fmt.Errorf("reading which cluster it belongs to: %w", err)
 	}
+	if p.isMovingIn() {
+		if err := p.noteMove(p.ctx, movesABackup()); err != nil {
+			return fmt.Errorf("noting its move: %w", err)
+		}
+	}
 	claimed, err := p.claimAs(p.ctx, id)
 	if err != nil {
 		return err

@@ -5,10 +5,10 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/loss"
-	"github.com/keelwright/keelwright/internal/shard/host"
 	"github.com/keelwright/keelwright/internal/steps"
 )
 
@@ -23,6 +23,14 @@ func keyCopyOf(service, key string) keyCopy { return steps.CopyOfKey(service, ke
 // claimAt names the claim, which differs for services that share a store.
 func (c keyCopy) claimAt(service string) api.ClaimKey {
 	return api.NewClaimKey('c', service, string(c))
+}
+
+// listedAt names the claims in which a list has a key. It may have several, since a key can be used again, and be lost again.
+func (c keyCopy) listedAt(service string, n int) api.ClaimKey {
+	if n == 0 {
+		return c.claimAt(service)
+	}
+	return api.NewLastingKey('c', service, fmt.Sprint(n, " ", string(c)))
 }
 
 // keepKeyCopy leaves alone an earlier copy, which has outlasted its key. But one that a repair made for a stated key
@@ -49,41 +57,4 @@ func (h *Host) readEntry(part api.Part) (entry loss.Part, listed bool, err error
 		err = json.Unmarshal(kept, &entry)
 	}
 	return entry, listed, err
-}
-
-// readKeyCopy returns the id that a key has committed in, and its client if that is known.
-func (h *Host) readKeyCopy(service string, c keyCopy) (id []byte, client string, err error) {
-	kept, _, err := h.peek(service, c.claimAt(service))
-	if n := len(api.ID{}); len(kept) >= n {
-		if expired, err := h.listedKeyHasExpired(api.Part{Tx: api.ID(kept[:n]), Service: service}); !expired {
-			return kept[:n], string(kept[n:]), err
-		}
-	}
-	if err == nil {
-		err = h.p.failovers.vouchForDenial()
-	}
-	return nil, "", err
-}
-
-// listedKeyHasExpired is for the copy that a list of lost parts has, which like the list is kept for good.
-func (h *Host) listedKeyHasExpired(part api.Part) (bool, error) {
-	entry, _, err := h.readEntry(part)
-	return err == nil && entry.KeyService == part.Service && !entry.Time.IsZero() && !h.p.keepsKeysOf(entry.Time), err
-}
-
-// tellKeyCopy gives the id only to a client that the key's own store would have given it to.
-func (h *Host) tellKeyCopy(service string, c keyCopy, client string) (steps.Reply, error) {
-	id, owner, err := h.readKeyCopy(service, c)
-	if err == nil && owner != "" && owner != client && !h.p.cfg.SharedKeys {
-		return steps.Reply{Found: true}, nil
-	}
-	return steps.Reply{Found: id != nil, Value: id}, err
-}
-
-// vouchForKey follows a read that has found a key free. It returns what the client is told with that.
-func (h *Host) vouchForKey(ctx context.Context, service string, slot host.OpenSlot) (*steps.Doubt, error) {
-	if err := h.p.failovers.vouch(); err != nil {
-		return nil, err
-	}
-	return h.p.mayLackKeys(ctx, service, slot)
 }

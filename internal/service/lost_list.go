@@ -4,12 +4,16 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelwright/keelwright/internal/api"
 	"github.com/keelwright/keelwright/internal/loss"
@@ -84,22 +88,67 @@ func (h *Host) stateOf(part api.Part) (loss.State, error) {
 	case err != nil && !errors.Is(err, api.ErrConflict):
 		return "", err
 	}
-	_, settled, err := h.peek(part.Service, settledKey(part))
-	if settled {
+	how, settled, err := h.peek(part.Service, settledKey(part))
+	if !settled {
+		return loss.Lost, err
+	} else if loss.State(how) != loss.WasUndone {
 		return loss.WasSettled, nil
 	}
-	return loss.Lost, err
+	// A repair that began before the part was undone may still commit. A later one is declined.
+	if _, repaired, err := h.peek(part.Service, repairedKey(part)); repaired {
+		return loss.WasRepaired, nil
+	} else if errors.Is(err, api.ErrConflict) {
+		return loss.Lost, nil
+	} else if err != nil {
+		return "", err
+	}
+	return loss.WasUndone, nil
+}
+
+// readStates fills in those of a page, a few at a time, since each read takes one of the store's connections.
+func (h *Host) readStates(service string, parts []loss.Part) error {
+	var reads errgroup.Group
+	reads.SetLimit(listReadWidth)
+	for i := range parts {
+		reads.Go(func() (err error) {
+			parts[i].State, err = h.stateOf(api.Part{Tx: parts[i].ID, Service: service})
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
+// explainMissing takes Confirm's answer about a part that has left no result. The list knows better than a missing receipt.
+func (h *Host) explainMissing(part api.Part, missing error) error {
+	if rs := h.p.restores.Load(); missing == nil || rs == nil || rs.generation == 0 && h.p.profile.IsTemporary() {
+		return missing
+	} else if _, listed, err := h.readEntry(part); err != nil || !listed {
+		return cmp.Or(err, missing)
+	}
+	switch state, err := h.stateOf(part); state {
+	case loss.Lost, loss.WasUndone:
+		return cmp.Or(err, api.ErrLost)
+	default: // it must not be made again
+		return cmp.Or(err, api.ErrForgotten)
+	}
 }
 
 // seekLost moves a cursor to the next part that is still lost, and reports whether there is one.
 func (h *Host) seekLost(service string, at *listCursor) (bool, error) {
+	return h.seek(service, at, func(entry loss.Part) (bool, error) {
+		state, err := h.stateOf(api.Part{Tx: entry.ID, Service: service})
+		return state == loss.Lost, err
+	})
+}
+
+func (h *Host) seek(service string, at *listCursor, wanted func(loss.Part) (bool, error)) (bool, error) {
 	for ; ; at.page, at.entry = at.page+1, 0 {
 		parts, err := h.readPage(service, at.page)
 		if len(parts) == 0 {
 			return false, err
 		}
 		for ; at.entry < len(parts); at.entry++ {
-			if state, err := h.stateOf(api.Part{Tx: parts[at.entry].ID, Service: service}); state == loss.Lost || err != nil {
+			if found, err := wanted(parts[at.entry]); found || err != nil {
 				return true, err
 			}
 		}
@@ -108,7 +157,10 @@ func (h *Host) seekLost(service string, at *listCursor) (bool, error) {
 
 // savePage adds a page, at the given number or the first that is free after it. The service takes nobody's word for a
 // loss, since a part that is listed can be applied again.
-func (h *Host) savePage(ctx context.Context, service string, n int, parts []loss.Part) error {
+func (h *Host) savePage(ctx context.Context, service string, restore uint32, n int, parts []loss.Part) error {
+	for i := range parts {
+		parts[i].Restore = restore
+	}
 	page, err := json.Marshal(parts)
 	if err != nil || len(parts) == 0 || len(parts) > loss.MaxParts || len(page) > 2*loss.MaxPartsBytes {
 		return fmt.Errorf("%w: a page cannot have %d parts in %d bytes", api.ErrInvalid, len(parts), len(page))
@@ -118,17 +170,19 @@ func (h *Host) savePage(ctx context.Context, service string, n int, parts []loss
 			return errors.Join(err, fmt.Errorf("%w: the list has no page %d", api.ErrInvalid, n-1))
 		}
 	}
+	if _, err := h.p.lacks(len(parts), func(i int) (bool, error) { return true, h.proveLost(ctx, api.Part{Tx: parts[i].ID, Service: service}) }); err != nil {
+		return err
+	}
 	notes := map[api.ClaimKey][]byte{}
 	for _, x := range parts {
-		part := api.Part{Tx: x.ID, Service: service}
-		if finding, err := h.sift(ctx, part); err != nil || finding == loss.Has {
-			return errors.Join(err, fmt.Errorf("%v cannot be listed, since the store may have it", x.ID))
-		}
-		notes[entryKey(part)], _ = json.Marshal(x) // as the page was
-		if x.KeyService == service {
-			notes[keyCopyOf(service, string(x.Key)).claimAt(service)] = append(x.ID[:], x.Client...)
-		}
+		notes[entryKey(api.Part{Tx: x.ID, Service: service})], _ = json.Marshal(x) // as the page was
 	}
+	if err := h.keepNotes(ctx, notes); err != nil {
+		return err
+	} else if err := h.listKeys(ctx, service, parts); err != nil {
+		return err
+	}
+	clear(notes)
 	for ; ; n++ {
 		key := pageKey(service, n)
 		notes[key] = page
@@ -141,8 +195,52 @@ func (h *Host) savePage(ctx context.Context, service string, n int, parts []loss
 	}
 }
 
+// proveLost takes only the fence's word, since a receipt can be missing because it has expired. It then vetoes the part, so that
+// no late prepare applies it beside its repair while the floors are held.
+func (h *Host) proveLost(ctx context.Context, part api.Part) error {
+	if finding, err := h.sift(ctx, part); err != nil {
+		return err
+	} else if finding == loss.Lacks {
+		if r, err := h.p.cfg.Store.Recover(ctx, part, api.Register{}); err != nil || r.State == api.PartVetoed {
+			return err
+		}
+	}
+	return fmt.Errorf("%v cannot be listed, since the store may have it", part.Tx)
+}
+
+// listKeys gives each key of a page the first of its claims that is free. A note leaves alone one that is not, so it reads them back.
+func (h *Host) listKeys(ctx context.Context, service string, parts []loss.Part) error {
+	left := slices.DeleteFunc(slices.Clone(parts), func(x loss.Part) bool { return x.KeyService != service })
+	for n := 0; len(left) > 0; n++ {
+		claim := func(x loss.Part) api.ClaimKey { return keyCopyOf(service, string(x.Key)).listedAt(service, n) }
+		notes := map[api.ClaimKey][]byte{}
+		for _, x := range left {
+			notes[claim(x)] = append(x.ID[:], x.Client...)
+		}
+		if err := h.keepNotes(ctx, notes); err != nil {
+			return err
+		}
+		var reads errgroup.Group
+		reads.SetLimit(listReadWidth)
+		for i, x := range left {
+			reads.Go(func() error {
+				kept, _, err := h.peek(service, claim(x))
+				if bytes.HasPrefix(kept, x.ID[:]) {
+					left[i].Key = nil
+				}
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		left = slices.DeleteFunc(left, func(x loss.Part) bool { return x.Key == nil })
+	}
+	return nil
+}
+
 // settle refuses an id that is not on the list, which is most likely a mistake.
-func (h *Host) settle(ctx context.Context, service string, ids []api.ID) error {
+func (h *Host) settle(ctx context.Context, service string, ids []api.ID, how loss.State) error {
 	if h.notebook() == nil {
 		return errNoNotebook
 	}
@@ -154,7 +252,7 @@ func (h *Host) settle(ctx context.Context, service string, ids []api.ID) error {
 		} else if !listed {
 			return fmt.Errorf("%w: %v is not on its list of lost parts", api.ErrInvalid, id)
 		}
-		notes[settledKey(part)] = []byte(loss.WasSettled)
+		notes[settledKey(part)] = []byte(how)
 	}
 	return h.keepNotes(ctx, notes)
 }

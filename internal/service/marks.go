@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -91,7 +89,7 @@ func (m marker) look(look participant.Look) (missing participant.Sight, err erro
 		}
 		if raise[0].Number == 1 && !m.profile.IsTemporary() {
 			if m.isMovingIn() && m.verdicts != nil { // it may be a backup, which this cluster cannot know
-				m.verdicts.LossAccepted(m.host.Services, m.tenure.Rank(0), !strings.HasSuffix(os.Getenv(moveVariable), backupSuffix))
+				m.verdicts.LossAccepted(m.host.Services, m.tenure.Rank(0), !movesABackup())
 			}
 			raise = append(raise, m.tenure.Marks()...)
 		}

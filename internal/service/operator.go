@@ -47,21 +47,19 @@ func (h *Host) answer(ctx context.Context, service string, q loss.Question) (a l
 		return a, err
 	}
 	failovers := h.p.failovers.now()
-	if a.Restore, err = h.p.restoreOf(ctx, service); err != nil {
+	r, err := h.p.restoreOf(ctx, service)
+	if err != nil {
 		return a, err
 	}
-	if a.KeepsList = h.notebook() != nil; a.Restore.At > 0 {
-		if a.Restore.Closed, err = h.p.hasReached(ctx, closedRestore, service, a.Restore.At); err != nil {
-			return a, err
-		} else if a.Restore.GaveUp, err = h.p.hasReached(ctx, gappedRestore, service, 1); err != nil {
-			return a, err
-		}
-	}
-	if changes := q.Verb == loss.Save || q.Verb == loss.Close || q.Verb == loss.Settle; changes && (q.At == 0 || q.At != a.Restore.At) {
+	a.Restore, a.KeepsList = loss.Restore{At: r.At, Since: r.Since}, h.notebook() != nil
+	if changes := q.Verb == loss.Save || q.Verb == loss.Close || q.Verb == loss.Settle || q.Verb == loss.Undo || q.Verb == loss.FreeKeys; changes && (q.At == 0 || q.At != a.Restore.At) {
 		return a, errors.New("its store has been restored again meanwhile: run the command again")
 	}
 	switch q.Verb {
 	case loss.Describe:
+		err = h.describe(ctx, service, r, &a.Restore)
+	case loss.Floors:
+		a.Floors, err = h.p.backupFloors(ctx, service, r, q.Series)
 	case loss.Sift:
 		a.Findings = make([]loss.Finding, len(q.IDs))
 		_, err = h.p.lacks(len(q.IDs), func(i int) (_ bool, err error) {
@@ -69,25 +67,23 @@ func (h *Host) answer(ctx context.Context, service string, q loss.Question) (a l
 			return true, err
 		})
 	case loss.Save:
-		err = h.savePage(ctx, service, q.Page, q.Parts)
+		err = h.savePage(ctx, service, r.At, q.Page, q.Parts)
 	case loss.Read:
-		a.Parts, err = h.readPage(service, q.Page)
-		for i := 0; i < len(a.Parts) && !q.NoStates && err == nil; i++ {
-			a.Parts[i].State, err = h.stateOf(api.Part{Tx: a.Parts[i].ID, Service: service})
+		if a.Parts, err = h.readPage(service, q.Page); err == nil && !q.NoStates {
+			err = h.readStates(service, a.Parts)
 		}
 	case loss.Close:
-		if q.GiveUp {
-			err = h.p.raise(ctx, identity.NamedMark(gappedRestore+service, q.At))
-		}
-		if err == nil {
-			err = h.p.raise(ctx, identity.NamedMark(closedRestore+service, q.At))
-		}
+		err = h.closeList(ctx, service, r, q)
 	case loss.Settle:
-		err = h.settle(ctx, service, q.IDs)
+		err = h.settle(ctx, service, q.IDs, loss.WasSettled)
+	case loss.Undo:
+		err = h.settle(ctx, service, q.IDs, loss.WasUndone)
+	case loss.FreeKeys:
+		err = h.p.raise(ctx, identity.NamedMark(freedKeys+service, r.At))
 	case loss.FindKey:
 		a.Key, err = h.findKey(service, string(q.Key))
 	case loss.FindCopyOf:
-		a.Key, err = h.findKeyCopy(service, keyCopyOf(q.KeyService, string(q.Key)))
+		a.Key, err = h.findKeyCopy(ctx, service, q)
 	default:
 		err = fmt.Errorf("its release does not know the question %q: upgrade it", q.Verb)
 	}
@@ -97,11 +93,52 @@ func (h *Host) answer(ctx context.Context, service string, q loss.Question) (a l
 	return a, err
 }
 
+// describe says how far a restore has come.
+func (h *Host) describe(ctx context.Context, service string, r restore, to *loss.Restore) (err error) {
+	if r.At == 0 {
+		return nil
+	} else if to.Closed, err = h.p.hasReached(ctx, closedRestore, service, r.At); err != nil {
+		return err
+	} else if to.GaveUp, err = h.p.hasReached(ctx, gappedRestore, service, 1); err != nil {
+		return err
+	} else if to.Lapsed, err = h.p.hasReached(ctx, lapsedRestore, service, max(r.Since, 1)); err != nil || h.store == nil {
+		return err
+	} else if err := h.noteListedKeys(ctx, service, new(listCursor)); err != nil {
+		return err
+	}
+	to.Doubt, err = h.p.doubt(ctx, service)
+	return err
+}
+
+// closeList notes a gap first, so that a list is never found closed without it.
+func (h *Host) closeList(ctx context.Context, service string, r restore, q loss.Question) (err error) {
+	if q.GiveUp {
+		err = h.p.raise(ctx, identity.NamedMark(gappedRestore+service, r.At))
+	} else if q.NoKeys && h.notebook() == nil {
+		err = h.noteNoKeys(ctx, service, r)
+	}
+	if err != nil {
+		return err
+	} else if err := h.p.raise(ctx, identity.NamedMark(closedRestore+service, r.At)); err != nil || r.hold == 0 {
+		return err
+	}
+	return h.p.end(ctx, hold(r.hold))
+}
+
 // findKey reads as a client does whose tries have failed. It runs no handler, and makes no try fail.
 func (h *Host) findKey(service, key string) (*loss.Key, error) {
 	found := new(loss.Key)
 	if h.store == nil || !h.p.failovers.counted.Load() { // it takes no keys
 		return found, nil
+	}
+	if lost, is := repairOf(service, key); is {
+		reply, err := h.findRepair(lost)
+		if found.Committed = reply.Found; reply.Found {
+			found.ID, found.Services = lost.Tx, []string{service}
+		} else if found.Reserved = errors.Is(err, api.ErrConflict); found.Reserved {
+			err = nil
+		}
+		return found, err
 	}
 	first, record := h.keyClaims(service, key)
 	reply, err := h.read("", service, func(ctx context.Context, work api.Work) ([]byte, bool, error) {
@@ -119,7 +156,7 @@ func (h *Host) findKey(service, key string) (*loss.Key, error) {
 		owner, taken, err := work.Claim(ctx, first, nil)
 		if !taken && err == nil {
 			doubt, err := h.vouchForKey(ctx, service, slot)
-			found.Restored = doubt.Stores(service)
+			found.Restored, found.Emptied = doubt.Stores(service), doubt != nil && doubt.Emptied
 			return nil, false, err
 		} else if !taken {
 			found.Reserved = errors.Is(err, api.ErrConflict)
@@ -139,13 +176,17 @@ func (h *Host) findKey(service, key string) (*loss.Key, error) {
 	return found, err
 }
 
-func (h *Host) findKeyCopy(service string, c keyCopy) (*loss.Key, error) {
-	found := new(loss.Key)
+// findKeyCopy is [Host.tellFate] for an operator.
+func (h *Host) findKeyCopy(ctx context.Context, service string, q loss.Question) (found *loss.Key, err error) {
+	var f steps.Finding
+	found = new(loss.Key)
 	if h.store == nil {
 		return found, nil
+	} else if len(q.IDs) > 0 {
+		f.Fate, err = h.judgeCopy(ctx, api.Part{Tx: q.IDs[0], Service: service})
+	} else {
+		f, found.Client, err = h.fateOf(ctx, service, keyCopyOf(q.KeyService, string(q.Key)))
 	}
-	id, client, err := h.readKeyCopy(service, c)
-	found.Committed, found.Client = id != nil, client
-	copy(found.ID[:], id)
+	found.Fate, found.ID, found.Committed = f.Fate, f.ID, f.ID != api.ID{}
 	return found, err
 }

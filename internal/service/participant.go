@@ -99,6 +99,7 @@ type Participant struct {
 	failovers failovers
 	offers    offers
 	restores  atomic.Pointer[restores]
+	retention atomic.Int64 // the cluster's, or 0 until an acceptor has said
 	recorder  Recorder
 	aborts    abortNotes
 	sharding  *host.Shard // nil unless it is a shard
@@ -277,6 +278,7 @@ func (p *Participant) step(now time.Duration) time.Duration {
 		p.stop(nil)
 	}
 	p.tellTrouble(now)
+	p.noteHold()
 	next := p.node.Step(now)
 	p.host.barCrowding()
 	p.noteTenure()

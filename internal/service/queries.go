@@ -56,7 +56,7 @@ func (h *Host) check(q *steps.Query, service, key string, slot shard.Slot) {
 func (h *Host) lookUp(q *steps.Query, service, key string, slot shard.Slot) (steps.Reply, error) {
 	client := q.Client
 	if q.Kind == steps.FindCopy {
-		return h.tellKeyCopy(service, keyCopy(key), client)
+		return h.tellFate(q, service, []byte(key))
 	} else if slot == shard.Control {
 		return h.tellTable(key)
 	} else if lost, is := repairOf(service, key); is {
@@ -145,9 +145,9 @@ func (h *Host) answerApplied(q *steps.Query) {
 	cleared := h.p.failovers.cleared.Load()
 	err := h.p.guard(func() error { return h.p.cfg.Store.Confirm(ctx, publicPart(q.Part)) })
 	reply := steps.Reply{Found: q.Kind == steps.Fetch} // the result of a plain store is always empty
-	if missing := err; (err == nil && q.Kind == steps.Fetch || h.mayHaveResult(missing)) && h.store != nil {
+	if missing := err; (err == nil && q.Kind == steps.Fetch || mayHaveResult(missing)) && h.store != nil {
 		if reply, err = h.readResult(q); err == nil && !reply.Found {
-			err = missing
+			err = h.explainMissing(publicPart(q.Part), missing)
 		}
 	}
 	if err == nil && !q.Fresh {

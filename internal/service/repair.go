@@ -75,7 +75,9 @@ func (h *Host) reserveRepair(ctx context.Context, work api.Work, lost api.Part, 
 		return nil, false, err
 	}
 	// These are read in other work, since to claim a key is to keep it.
-	if _, settled, err := h.peek(lost.Service, settledKey(lost)); settled || err != nil {
+	if how, settled, err := h.peek(lost.Service, settledKey(lost)); loss.State(how) == loss.WasUndone {
+		return nil, false, api.Declined("an operator has settled the transaction as undone in every service, so send the whole request again in place of a repair")
+	} else if settled || err != nil {
 		return done, settled, err
 	}
 	if entry, listed, err := h.peek(lost.Service, entryKey(lost)); err != nil {
@@ -90,7 +92,9 @@ func (h *Host) reserveRepair(ctx context.Context, work api.Work, lost api.Part, 
 // findRepair answers a client whose tries have failed.
 func (h *Host) findRepair(lost api.Part) (r steps.Reply, err error) {
 	if _, r.Found, err = h.peek(lost.Service, repairedKey(lost)); !r.Found && err == nil {
-		_, r.Found, err = h.peek(lost.Service, settledKey(lost))
+		var how []byte
+		how, r.Found, err = h.peek(lost.Service, settledKey(lost))
+		r.Found = r.Found && loss.State(how) != loss.WasUndone
 	}
 	if r.Found {
 		r.Value = repairRecord(lost)
@@ -129,8 +133,8 @@ func (h *Host) completeRepair(ctx context.Context, work api.Work, lost api.Part,
 	}
 	if entry.Client != "" {
 		client = entry.Client
-	} else {
-		entry.Request = repair.Request
+	} else if entry.Request = repair.Request; entry.Request == nil {
+		entry.Request = steps.UnstatedRequest
 	}
 	// An Exec's results are with its parts, and a Run's with its key. Either may be repaired by the other.
 	record, own := steps.Record{Services: entry.Services, Values: repair.Values, Request: entry.Request}, shard.Service(lost.Service)

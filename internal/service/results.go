@@ -24,10 +24,9 @@ func (h *Host) keepResult(ctx context.Context, work api.Work, part api.Part, cli
 	return h.claimAnew(ctx, work, api.OwnerKey(key), []byte(client))
 }
 
-// mayHaveResult takes an error of Confirm. A result is committed with its part, and outlasts the receipt. A repair leaves one too,
-// and until a store may begin work we do not know whether it has been restored.
-func (h *Host) mayHaveResult(err error) bool {
-	return errors.Is(err, api.ErrForgotten) || errors.Is(err, api.ErrLost) && (!h.p.failovers.mayBegin.Load() || h.p.restores.Load() != nil)
+// mayHaveResult takes an error of Confirm. A result is committed with its part, and outlasts the receipt. A repair leaves one too.
+func mayHaveResult(err error) bool {
+	return errors.Is(err, api.ErrForgotten) || errors.Is(err, api.ErrLost)
 }
 
 // readResult says whether a query's part has a result. It gives the value only to a fetch, and only by its owner.

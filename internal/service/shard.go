@@ -200,3 +200,7 @@ func (s shardService) RestoredAt(ctx context.Context, service string) (uint32, e
 	r, err := s.restoreOf(ctx, service)
 	return r.At, err
 }
+
+func (s shardService) IsOver(ctx context.Context, store string, at uint32) (bool, error) {
+	return s.isOver(ctx, store, at)
+}

@@ -51,7 +51,7 @@ func (p *Participant) takeWord(ctx context.Context) (uint64, error) {
 		p.logger.Warn(fmt.Sprintf("%s=%d is ignored, since no refusal of this service on this store has named it. Unset it", generationVariable, word))
 		return 0, nil
 	}
-	if err := p.noteRestore(ctx, word); err != nil {
+	if err := p.noteRestore(ctx, p.markOf(word).String()); err != nil {
 		return 0, err
 	}
 	return word.Generation(), p.tellOfWord(ctx, word)

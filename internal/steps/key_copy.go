@@ -8,7 +8,7 @@ import (
 )
 
 // A Doubt is the value in the reply that calls a key free, if a restore may lately have lost it. The client then asks the
-// restored stores and the try's services for copies, by [FindCopy].
+// restored stores for its [Fate], and if need be the try's services for copies, by [FindCopy].
 type Doubt struct {
 	Restored []uint8 // the numbers of those shards, and 0 for a whole service
 	Emptied  bool    // a restore has lost a move of the key's slot, so only a former owner may have the key
@@ -53,3 +53,6 @@ func CopyOfKey(service, key string) []byte {
 	sum := sha256.Sum256([]byte(shard.Service(service) + " " + key))
 	return sum[:16]
 }
+
+// UnstatedRequest is the [Record.Request] of a key that a repair has stated without a fingerprint. It is no request's digest.
+var UnstatedRequest = []byte{0}

@@ -49,7 +49,7 @@ type Request struct {
 	Kind     Kind
 	Name     Name
 	Priority uint64
-	First    bool       // the try has made no other call; in an Await or a Fetch, see [Query.Fresh]
+	First    bool       // the try has made no other call; in an Await or a Fetch, see [Query.Fresh]; in a FindCopy, see [Finding]
 	After    Opening    // if not 0, the call builds on earlier ones and must not run without them
 	Slot     shard.Slot // of the caller's key, if it gave one
 	Data     []byte

@@ -3,8 +3,11 @@
 package main
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -49,7 +52,49 @@ func (r *rig) admit(refused refusal) {
 	r.random = rand.New(rand.NewPCG(rand.Uint64(), 0))
 	r.start(refused.name)
 	r.random = script
+	if r.Habits.Bookings {
+		r.restored[unsharded(refused.service)] = true
+		r.listing.Go(func() {
+			time.Sleep(2 * time.Second)
+			r.list(unsharded(refused.service)) // which the script's next fault may cut short
+		})
+	}
 }
+
+// list runs `keelwright lost`, and returns the stores that still take no new key. This operator never frees any, so nothing
+// excuses a key's second commit.
+func (r *rig) list(service string) (held []string, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, r.binary, "lost", service, "--profile", "cluster/admin.toml", "--json")
+	var stderr strings.Builder
+	cmd.Dir, cmd.Stderr = r.dir, &stderr
+	out, _ := cmd.Output() // it fails while anything is left to repair
+	var report struct {
+		Held []string `json:"keys_held"`
+	}
+	if json.Unmarshal(out, &report) != nil {
+		return nil, fmt.Errorf("keelwright lost %s: %s", service, stderr.String())
+	}
+	return report.Held, nil
+}
+
+// listLosses comes once everything is mended.
+func (r *rig) listLosses() {
+	r.listing.Wait()
+	for service := range r.restored {
+		held, err := r.list(service)
+		if err != nil {
+			panic(abandon{err})
+		}
+		for _, store := range held {
+			r.record.add(event{Kind: keysHeld, Node: store})
+		}
+	}
+}
+
+// asksForAList reports whether an error says that a restore may have lost the key. A caller then waits for the operator.
+func asksForAList(text string) bool { return strings.Contains(text, "`keelwright lost ") }
 
 // wait lets time pass, with the operator at hand. After a refusal it begins anew, so that P4 falls due as the script meant it to.
 func (r *rig) wait(d time.Duration) {

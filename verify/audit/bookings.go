@@ -92,7 +92,11 @@ func (c *client) pursue(ctx context.Context, b booking, wait time.Duration) {
 	if b.keyAt != "" && (rand.N(3) == 0 || c.Habits.Alone) {
 		c.offerKey(c.outbox, b.name)
 	}
-	for c.attempt(b, wait) == unknown && b.keyAt != "" && ctx.Err() == nil {
+	for {
+		result, err := c.attemptWithError(b, wait)
+		if result != unknown || b.keyAt == "" || ctx.Err() != nil || asksForAList(fmt.Sprint(err)) {
+			break
+		}
 		wait = longWait
 		sleep(ctx, 100*time.Millisecond)
 	}
@@ -116,6 +120,11 @@ func untilJustBefore(ctx context.Context, end time.Duration) bool {
 }
 
 func (c *client) attempt(b booking, wait time.Duration) string {
+	result, _ := c.attemptWithError(b, wait)
+	return result
+}
+
+func (c *client) attemptWithError(b booking, wait time.Duration) (string, error) {
 	a := newAttempt(b)
 	a.wait = wait
 	ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), attemptKey{}, a), wait)
@@ -129,10 +138,10 @@ func (c *client) attempt(b booking, wait time.Duration) string {
 	}
 	if !b.steps {
 		result, err := c.Exec(ctx, b.ops, opts...)
-		return c.report(a, result, err, b.readYourWrites)
+		return c.report(a, result, err, b.readYourWrites), err
 	}
 	result, err := c.Run(ctx, func(ctx context.Context) error { return c.takeSteps(ctx, a, b.ops) }, opts...)
-	return c.report(a, result, err, b.readYourWrites)
+	return c.report(a, result, err, b.readYourWrites), err
 }
 
 // takeSteps sometimes waits after a step, so that a kill finds it there, or gives up.

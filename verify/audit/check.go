@@ -83,6 +83,7 @@ type checker struct {
 	grants    map[string][]event       // of each service's keys
 	epochs    map[string]time.Duration // when the first id of each was seen
 
+	keysHeld    map[string]bool    // the services whose lists, at the end, could not show every lost key
 	storeLosses map[string][]event // by service
 	admissions  map[string][]event // each service's refusals, the operator's words, and the parts that it found lost
 

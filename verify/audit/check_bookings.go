@@ -32,10 +32,12 @@ const lateResults = "results fetched at the retention's end"
 const leaseSlack = 250 * time.Millisecond
 
 func (c *checker) gatherBookings(events []event, all []*transaction) {
-	c.bookings, c.runs = map[string][]*transaction{}, map[string][]string{}
+	c.bookings, c.runs, c.keysHeld = map[string][]*transaction{}, map[string][]string{}, map[string]bool{}
 	for _, e := range events {
 		if e.Kind == booked {
 			c.runs[e.Booking] = append(c.runs[e.Booking], e.Text)
+		} else if e.Kind == keysHeld {
+			c.keysHeld[unsharded(e.Node)] = true
 		}
 	}
 	for _, tx := range all {
@@ -57,8 +59,6 @@ func (c *checker) checkBookings(events []event, all []*transaction) {
 			switch last := earlier[len(earlier)-1]; {
 			case c.outlived(last, tx):
 				c.counts["keys that committed again after the retention"]++
-			case c.keyGivenUp(last, tx) || c.keyGivenUp(tx, last):
-				c.counts[lostKeys]++
 			default:
 				c.fail(oneCommit, tx.Tx, "booking %s had already committed as %s", tx.Booking, last.Tx)
 				continue
@@ -183,7 +183,8 @@ func (c *checker) checkReturn(e event, commits []*transaction) {
 		return
 	}
 	c.counts["returned "+e.Result]++
-	if resultLost && e.Repeated && c.keyGivenUpBy(winner, e.At) {
+	keyLost := winner != nil && c.keyGivenUpBy(winner, e.At)
+	if keyLost && (resultLost && e.Repeated || e.Result == unknown && asksForAList(e.Text)) {
 		c.counts[lostKeysRetried]++
 	}
 	if winner != nil && e.At-winner.Since < c.keysKept && !resultLost {
@@ -224,7 +225,7 @@ func (c *checker) checkReturn(e event, commits []*transaction) {
 		}
 	case aborted, refused:
 		for _, tx := range commits {
-			if tx.Call == e.Call || tx.At < e.Since && !c.keyGivenUpBy(tx, e.At) {
+			if tx.Call == e.Call || tx.At < e.Since {
 				c.fail(errorIsFinal, tx.Tx, "it committed, but %s's try of booking %s returned %s (%s %s)", e.Node, e.Booking, e.Result, e.Cause, e.Text)
 				break
 			}
@@ -233,7 +234,7 @@ func (c *checker) checkReturn(e event, commits []*transaction) {
 	default:
 		c.fail(honestAnswer, "", "%s got %q for booking %s: %s", e.Node, e.Result, e.Booking, e.Text)
 	}
-	if e.Node == inspector && (e.Result == unknown || e.Result == unapplied) && !resultLost {
+	if e.Node == inspector && (e.Result == unknown || e.Result == unapplied) && !resultLost && !(keyLost && c.keysHeld[c.booking(e.Booking).keyAt]) {
 		c.fail(resultKept, "", "booking %s returned %s with everything mended: %s", e.Booking, e.Result, e.Text)
 	}
 }

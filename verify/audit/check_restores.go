@@ -12,7 +12,6 @@ const (
 	forgottenParts  = "parts that a store forgot"
 	excusedVetoes   = "waits for an acceptor because a store contradicted itself"
 	lostKeysRetried = "repeats of a key that an operator had given up"
-	lostKeys        = "keys that committed again after an operator had given them up"
 	keptParts       = "parts restored after the retention"
 )
 
@@ -158,13 +157,4 @@ func (c *checker) keyGivenUpBy(commit *transaction, by time.Duration) bool {
 	return slices.ContainsFunc(commit.services(), func(service string) bool {
 		return c.givenUp(commit, service, by) && unsharded(service) == c.booking(commit.Booking).keyAt
 	})
-}
-
-// keyGivenUp reports whether the store that kept a commit's key had lost it, and had the operator's word, before it voted for another try.
-func (c *checker) keyGivenUp(commit, try *transaction) bool {
-	if len(c.storeLosses) == 0 {
-		return false
-	}
-	vote, _ := try.first(voted, c.booking(commit.Booking).keyAt, prepared)
-	return c.keyGivenUpBy(commit, vote.At)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestALostKeyMayCommitAgainOnlyAfterTheOperatorsWord(t *testing.T) {
+func TestNoRestoreExcusesAKeysSecondCommit(t *testing.T) {
 	s := settings{Retention: time.Minute, Stores: map[string]string{"s": "embedded", "z": "embedded"}}
 	name := "b"
 	for s.booking(name).keyAt != "s" {
@@ -15,12 +15,12 @@ func TestALostKeyMayCommitAgainOnlyAfterTheOperatorsWord(t *testing.T) {
 	}
 	const twice = "0 a0 joined; 10 c begun; 10.1 s asked; 10.2 s voted prepared; 10.3 c told committed;" +
 		"14 d begun tx=t2; 14.1 s voted prepared tx=t2; 14.2 d told committed tx=t2;"
-	for loss, allowed := range map[string]bool{
-		"11 s store-lost since=9; 13 s admitted":    true,
-		"11 s store-lost since=9; 15 s admitted":    false,
-		"11 s store-lost since=9":                   false,
-		"11 s store-lost since=10.5; 13 s admitted": false,
-		"11 z store-lost since=9; 13 z admitted":    false,
+	for _, loss := range []string{
+		"11 s store-lost since=9; 13 s admitted",
+		"11 s store-lost since=9; 15 s admitted",
+		"11 s store-lost since=9",
+		"11 s store-lost since=10.5; 13 s admitted",
+		"11 z store-lost since=9; 13 z admitted",
 	} {
 		events := parse(t, twice+loss)
 		for i := range events {
@@ -30,8 +30,8 @@ func TestALostKeyMayCommitAgainOnlyAfterTheOperatorsWord(t *testing.T) {
 		for _, v := range check(events, s).violations {
 			broken = broken || v.promise == oneCommit
 		}
-		if broken == allowed {
-			t.Errorf("%s: one-commit is broken: %v", loss, broken)
+		if !broken {
+			t.Errorf("%s: a second commit passes", loss)
 		}
 	}
 }

@@ -116,6 +116,7 @@ const (
 	unstuck    kind = "unstuck"     // and no longer
 	booted     kind = "booted"      // a new process has taken Node's place
 	diskLost   kind = "disk-lost"   // Node came back with a disk that is Text
+	keysHeld   kind = "keys-held"   // after the last `keelwright lost`, Node still takes no new key
 	storeLost  kind = "store-lost"  // Node's store has gone back to how it was at Since
 	storeDown  kind = "store-down"  // Node's database has been down since before Since, and its process has run on
 	turnedAway kind = "turned-away" // a process of the service Node stopped, and asked for an operator's word

@@ -89,6 +89,9 @@ type rig struct {
 	book               *lockBook
 	refusals           chan refusal // which wait for the operator
 
+	restored map[string]bool // the services that the operator must list
+	listing  sync.WaitGroup
+
 	mu        sync.Mutex
 	processes map[string]*process
 }
@@ -116,6 +119,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		current:     map[string]bool{inspector: true},
 		processes:   map[string]*process{},
 		environment: map[string]string{},
+		restored:    map[string]bool{},
 		refusals:    make(chan refusal, 64),
 		links:       map[string]*link{},
 		standbys:    map[string]standby{},
@@ -212,6 +216,7 @@ func (r *rig) windDown() {
 	if r.Habits.Impatient {
 		time.Sleep(hangTime) // or a mute handler would take its lock after its agent had been stopped
 	}
+	r.listLosses()
 	r.start(inspector)
 	r.reap(inspector, 2*time.Minute)
 	r.stop(r.agents()...)

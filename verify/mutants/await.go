@@ -16,6 +16,7 @@ var awaitBugs = []bug{
 	}},
 	{"unchecked-store-denies-a-key-copy", "A store that may be a stale copy says that it has no copy of a key.", []edit{
 		{service, "return f.vouchAt(f.cleared.Load())", "return nil"},
+		{service, "unchecked != nil {", "unchecked != nil && false {"},
 	}},
 	{"unchecked-standby-denies-a-part", "A store that fails over as it is asked tells Await that a part is lost.", []edit{
 		{service, "h.p.failovers.vouchAt(cleared) != nil", "cleared == unchecked"},

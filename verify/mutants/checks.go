@@ -62,6 +62,7 @@ var checks = []check{
 	{"awaiting shards", []string{service, client}, false, goTest("verify/e2e/shards", "TestAwaitingAServiceFails.*|TestAwaitCallsACommitLost.*|TestAShardRefusesAnID.*")},
 	{"visitors", []string{protocol}, false, goTest(protocol+"/hostile", "FuzzVisitorsWithStepsAndDirectVotes")},
 	{"repairs", []string{service, client}, false, goTest("verify/e2e/restore", "TestOnlyAListedPartIsAppliedAgain")},
+	{"held floors", []string{protocol}, false, goTest("verify/e2e/restore", "TestARestoredStoreKeepsItsFloors.*")},
 	{"keys of restored shards", []string{shardHost, service, client}, false, goTest("verify/e2e/shards", "TestALostKeyCommitsOnce.*")},
 	{"tags of parts", []string{service}, false, goTest("keelwrighttest", "TestAPartThatIsFound.*")},
 	{"unchecked stores", []string{protocol, service}, false, goTest("keelwrighttest", "Test.*UntilItsStoreIsChecked|TestAwaitTakesNoDenialFromAnUncheckedStandby")},

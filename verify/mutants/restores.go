@@ -8,11 +8,17 @@ var restoreBugs = []bug{
 	{"lost-key-is-free", "A client believes a restored store that calls a key free.", []edit{
 		{client, "if p.doubt != nil {", "if false {"},
 	}},
+	{"held-key-is-free", "A restored store lets a key commit that is on no list, though no list is complete.", []edit{
+		{service, "f.Fate = steps.Doubted", "f.Fate = steps.Unlisted"},
+	}},
+	{"held-floors-rise", "A restored store raises its floors before its list is closed.", []edit{
+		{protocol, " && !p.settlement.held {", " {"},
+	}},
 	{"doubt-stays-behind", "A slot leaves a restored shard, and its new owner calls the lost keys free.", []edit{
 		{shardHost, "err = s.inherit(ctx, page.Restores)", "err = s.inherit(ctx, nil)"},
 	}},
 	{"doubt-moves-once", "A shard tells a move's target of its own restore, and not of those that it was told of.", []edit{
-		{shardHost, "return restores.With(int(s.initial.Shard), own), err", "return restores[:0].With(int(s.initial.Shard), own), err"},
+		{shardHost, "restores.With(int(s.initial.Shard), own))", "restores[:0].With(int(s.initial.Shard), own))"},
 	}},
 	{"doubt-by-generation", "A shard that has no doubt of one slot has none of another of the same generation.", []edit{
 		{shardHost, "if met == open.generation {", "if met == open.generation || slices.Contains(in.met[:], open.generation) {"},

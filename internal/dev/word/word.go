@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/identity"
 )
@@ -39,4 +41,12 @@ func For(profile string, store keelwright.Store, generation uint64) keelwright.O
 		panic(err)
 	}
 	return keelwright.WithStoreGeneration(uint64(w))
+}
+
+// FreeKeys leaves in a store what `keelwright lost --free-keys` would, for this restore and any later one. It panics on an error.
+func FreeKeys(store keelwright.Store, service string) {
+	mark, ctx := identity.NamedMark(loss.FreedKeys+service, math.MaxUint32), context.Background()
+	if err := errors.Join(store.Forget(ctx, []keelwright.Epoch{{Series: uint64(mark.Series), Number: mark.Number}}), store.Sync(ctx)); err != nil {
+		panic(err)
+	}
 }

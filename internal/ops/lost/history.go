@@ -7,12 +7,14 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
+	"github.com/keelwright/keelwright/internal/pki"
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
@@ -22,9 +24,46 @@ import (
 // A catalog is the epochs that exist at one moment. A store that was admitted before then can lack a part only in those.
 type catalog struct {
 	sources    []admin.Answer[admin.Epochs]
-	series     []admin.Series
+	series     []series
 	retention  time.Duration
 	beganEmpty map[protocol.GroupID]bool
+}
+
+// A series is what the acceptors in reach know of one.
+type series struct {
+	ID         protocol.SeriesID
+	bound      uint32 // no commit is in this epoch or a later one
+	expired    uint32
+	lost       bool
+	dropped    protocol.Ranges
+	namedBelow uint32 // see [admin.Series]
+}
+
+// mergeSeries takes each acceptor's view of one. Only the acceptor that is minting in it knows how far it has got. Without that
+// one's word the bound is the series' reach, which a majority saves before any id is minted below it.
+func mergeSeries(views map[protocol.AcceptorID]admin.Series) (s series) {
+	var used, reach uint32
+	sure := false
+	for from, v := range views {
+		if v.Named && v.NamedBelow == 0 { // an earlier release does not say where
+			v.NamedBelow = math.MaxUint32
+		}
+		sure = sure || v.Minting || v.Reach == 0 && from == v.ID.OpeningAcceptor()
+		used, reach = max(used, v.Used), max(reach, v.Reach)
+		s = series{ID: v.ID, expired: max(s.expired, v.Expired), lost: s.lost || v.Lost, dropped: s.dropped.Plus(v.Dropped), namedBelow: max(s.namedBelow, v.NamedBelow)}
+	}
+	if s.bound = used; !sure {
+		s.bound = max(used, reach)
+	}
+	return s
+}
+
+// hasDecidedNothing reports whether a group has yet to be activated, as far as anybody has heard. It is asked of those that are
+// silent, so all the others have answered with a majority, which would have heard.
+func (o *Operator) hasDecidedNothing(layout protocol.Layout, id protocol.GroupID) bool {
+	g, known := layout.Group(id)
+	inService := slices.ContainsFunc(layout.Groups, func(g protocol.Group) bool { return g.Stage != protocol.Joining && g.Stage != protocol.Retired })
+	return inService && (!known || g.Stage == protocol.Joining && !o.admin.HasHeard(pki.Activating(uint16(id), g.Token)))
 }
 
 func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, err error) {
@@ -32,11 +71,11 @@ func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, er
 	for _, a := range answers {
 		g, _ := layout.Group(a.Group())
 		joined := admin.Count(answers, a.Group(), func(e *admin.Epochs) bool { return e.Joined })
-		if g.Stage != protocol.Retired && joined < o.admin.Majority(a.Group()) {
+		if g.Stage != protocol.Retired && joined < o.admin.Majority(a.Group()) && !o.hasDecidedNothing(layout, a.Group()) {
 			return c, fmt.Errorf("no majority of group %d can list its epochs: start or upgrade its acceptors (%s)", a.Group(), cmp.Or(a.Error, "see `keelwright status`"))
 		}
 	}
-	all := map[protocol.SeriesID]admin.Series{}
+	all := map[protocol.SeriesID]map[protocol.AcceptorID]admin.Series{}
 	c.beganEmpty = map[protocol.GroupID]bool{}
 	for _, a := range answers {
 		if a.View == nil {
@@ -47,15 +86,14 @@ func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, er
 			c.beganEmpty[a.Group()] = true
 		}
 		for _, s := range a.View.Series {
-			x := all[s.ID]
-			all[s.ID] = admin.Series{
-				ID: s.ID, Used: max(x.Used, s.Used), Expired: max(x.Expired, s.Expired), Lost: x.Lost || s.Lost,
-				Dropped: x.Dropped.Plus(s.Dropped), Named: x.Named || s.Named,
+			if all[s.ID] == nil {
+				all[s.ID] = map[protocol.AcceptorID]admin.Series{}
 			}
+			all[s.ID][protocol.AcceptorID(a.Acceptor)] = s
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
-		c.series = append(c.series, all[id])
+		c.series = append(c.series, mergeSeries(all[id]))
 	}
 	return c, nil
 }

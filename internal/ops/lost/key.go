@@ -4,7 +4,6 @@ package lost
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -77,6 +76,8 @@ func (o *Operator) findKeyAt(ctx context.Context, service string, stores []strin
 	for _, store := range stores {
 		a, err := o.ask(ctx, store, loss.Question{Verb: loss.FindKey, Key: []byte(key)})
 		switch k := a.Key; {
+		case err != nil && r.State != Committed && loss.IsRepair(key): // which any shard may have
+			return KeyReport{Service: service, State: Unknown, Error: err.Error()}, false
 		case err != nil && r.State == Unknown:
 			r.Error, passing = err.Error(), false
 		case err != nil, k == nil, k.Elsewhere:
@@ -85,16 +86,11 @@ func (o *Operator) findKeyAt(ctx context.Context, service string, stores []strin
 				return r, false
 			}
 			passing = false
-		case r.State == Committed:
+		case r.State == Committed, r.State == Reserved:
 		case k.Reserved:
 			r = KeyReport{Service: service, State: Reserved}
 		case k.Restored != nil:
-			r, passing = o.findCopy(ctx, service, key), false
-			for i := 0; i < len(k.Restored) && r.State == Free; i++ {
-				if err := o.checkKeysListed(ctx, k.Restored[i]); err != nil {
-					r.State, r.Error = Unknown, err.Error()
-				}
-			}
+			r, passing = o.findFate(ctx, service, key, k), false
 		default:
 			r, passing = KeyReport{Service: service, State: Free}, false
 		}
@@ -102,34 +98,47 @@ func (o *Operator) findKeyAt(ctx context.Context, service string, stores []strin
 	return r, passing
 }
 
-// checkKeysListed fails unless a restored store's list has every key that it has lost.
-func (o *Operator) checkKeysListed(ctx context.Context, store string) error {
-	if a, err := o.ask(ctx, store, loss.Question{Verb: loss.Describe}); err != nil {
-		return err
-	} else if !a.Restore.Closed || a.Restore.GaveUp {
-		return fmt.Errorf("it has been restored, and only a complete list from `keelwright lost %s` shows that it has not lost the key", store)
-	}
-	for page := 0; ; page++ {
-		if a, err := o.ask(ctx, store, loss.Question{Verb: loss.Read, Page: page, NoStates: true}); err != nil || len(a.Parts) == 0 {
-			return err
-		} else if slices.ContainsFunc(a.Parts, func(p loss.Part) bool { return p.Client == "" }) {
-			return errors.New("it has been restored, and has lost some commits whose keys no acceptor knew")
-		} else if slices.ContainsFunc(a.Parts, func(p loss.Part) bool { return p.Client == shard.Mover }) {
-			return errors.New("it has been restored to before a move of slots, and no list has the keys that came with those")
-		}
-	}
-}
-
-// findCopy asks every store about a key that a restored one calls free.
-func (o *Operator) findCopy(ctx context.Context, service, key string) KeyReport {
+// findFate follows an owner's word that it lacks a key, and that some restores may have lost it. Only their own lists can show
+// that it is free. Other stores' copies can only show that it is lost.
+func (o *Operator) findFate(ctx context.Context, service, key string, owner *loss.Key) KeyReport {
 	r := KeyReport{Service: service, State: Free}
-	stores, _ := o.Stores("")
-	for _, store := range stores {
-		if a, err := o.ask(ctx, store, loss.Question{Verb: loss.FindCopyOf, Key: []byte(key), KeyService: service}); err != nil {
-			r.State, r.Error = Unknown, fmt.Sprintf("it has been restored, and another store may have a copy of the key: %v", err)
-		} else if a.Key != nil && a.Key.Committed {
-			return KeyReport{Service: service, State: Committed, ID: a.Key.ID, Client: a.Key.Client, Lost: true}
+	if owner.Emptied {
+		r.State, r.Error = Unknown, "it has been restored to before a move of slots, and no list has the keys that came with those"
+	}
+	all, _ := o.Stores("")
+	others := slices.DeleteFunc(all, func(store string) bool { return slices.Contains(owner.Restored, store) })
+	for i, store := range slices.Concat(owner.Restored, others) {
+		restored := i < len(owner.Restored)
+		if !restored && r.State == Free {
+			break
 		}
+		k, err := o.askFate(ctx, store, loss.Question{Key: []byte(key), KeyService: service})
+		lost := KeyReport{Service: service, State: Committed, ID: k.ID, Client: k.Client, Lost: true}
+		if k.Fate == steps.Lost || k.Fate == steps.Mended || k.Committed && o.isLost(ctx, owner, k.ID) {
+			return lost
+		} else if !restored || k.Fate == steps.Free || r.State == Unknown {
+			continue
+		} else if err == nil {
+			err = fmt.Errorf("it has been restored, and only a complete list from `keelwright lost %s`, with the key of each part, shows that it has not lost the key", store)
+		}
+		r.State, r.Error = Unknown, err.Error()
 	}
 	return r
+}
+
+// isLost asks the restored stores about the commit that a copy names, since a copy can outlast its key.
+func (o *Operator) isLost(ctx context.Context, owner *loss.Key, id keelwright.ID) bool {
+	return owner.Emptied || slices.ContainsFunc(owner.Restored, func(store string) bool {
+		k, _ := o.askFate(ctx, store, loss.Question{IDs: []keelwright.ID{id}})
+		return k.Fate == steps.Lost || k.Fate == steps.Mended
+	})
+}
+
+func (o *Operator) askFate(ctx context.Context, store string, q loss.Question) (loss.Key, error) {
+	q.Verb = loss.FindCopyOf
+	a, err := o.ask(ctx, store, q)
+	if err != nil || a.Key == nil {
+		return loss.Key{}, err
+	}
+	return *a.Key, nil
 }

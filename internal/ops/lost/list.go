@@ -5,6 +5,7 @@ package lost
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type List struct {
 	GaveUp   bool // an operator has settled some, so the list may be incomplete for good
 	// Kept says that the store has the list. Otherwise it is made anew each time, and no single part can be repaired or settled.
 	Kept bool
+	// Doubt is what becomes of a key that the store lacks. It is empty if the store keeps no keys.
+	Doubt loss.Doubt
 
 	restore loss.Restore
 }
@@ -36,43 +39,57 @@ func (l *List) IsWhole() bool { return len(l.Gaps) == 0 && len(l.Left()) == 0 }
 
 // List returns a store's list. Until that has no gaps, or they are settled, it first searches the acceptors for more.
 func (o *Operator) List(ctx context.Context, store string) (*List, error) {
-	a, err := o.ask(ctx, store, loss.Question{Verb: loss.Describe})
-	l := &List{Store: store, Kept: a.KeepsList, GaveUp: a.Restore.GaveUp, restore: a.Restore}
-	if err != nil || a.Restore.At == 0 {
+	l := &List{Store: store}
+	if err := o.describe(ctx, l); err != nil || l.restore.At == 0 {
 		return l, err
 	}
-	l.Restored = time.Unix(int64(a.Restore.At), 0).UTC()
+	l.Restored = time.Unix(int64(l.restore.At), 0).UTC()
 	pages, err := o.read(ctx, l)
 	if err != nil || l.restore.Closed {
 		return l, err
 	}
-	s := &search{Operator: o, store: store, restore: l.restore}
-	if err := s.run(ctx); err != nil {
-		return l, err
-	}
-	l.Gaps = s.gaps
 	listed := map[keelwright.ID]bool{}
 	for _, p := range l.Parts {
 		listed[p.ID] = true
 	}
-	found := slices.DeleteFunc(s.lost, func(p loss.Part) bool { return listed[p.ID] })
-	slices.SortStableFunc(found, func(a, b loss.Part) int { return a.Time.Compare(b.Time) })
-	if !l.Kept {
+	s := &search{Operator: o, store: store, restore: l.restore, save: func(found []loss.Part) (err error) {
+		found = slices.DeleteFunc(found, func(p loss.Part) bool { return listed[p.ID] })
+		if l.Kept {
+			pages, err = o.save(ctx, l, pages, found)
+		}
 		for _, p := range found {
 			p.State = loss.Lost
 			l.Parts = append(l.Parts, p)
 		}
-	} else if len(found) > 0 {
-		if err := o.save(ctx, l, pages, found); err != nil {
-			return l, err
-		} else if _, err := o.read(ctx, l); err != nil {
-			return l, err
-		}
+		return err
+	}}
+	if err := s.run(ctx); err != nil {
+		return l, err
 	}
-	if len(l.Gaps) == 0 && (l.Kept || len(found) == 0) {
+	sortByTime(l.Parts)
+	if l.Gaps = s.gaps; len(l.Gaps) == 0 && (l.Kept || len(l.Parts) == 0) {
 		err = o.close(ctx, l)
 	}
 	return l, err
+}
+
+func sortByTime(parts []loss.Part) {
+	slices.SortStableFunc(parts, func(a, b loss.Part) int { return a.Time.Compare(b.Time) })
+}
+
+func (o *Operator) describe(ctx context.Context, l *List) error {
+	a, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Describe})
+	if err == nil && l.restore.At != 0 && l.restore.At != a.Restore.At {
+		return errors.New("the store of " + l.Store + " has been restored again meanwhile: run the command again")
+	} else if err == nil {
+		l.Kept, l.GaveUp, l.Doubt, l.restore = a.KeepsList, a.Restore.GaveUp, a.Restore.Doubt, a.Restore
+	}
+	return err
+}
+
+// Keyed returns the parts whose keys the store has lost, or may have.
+func (l *List) Keyed() []loss.Part {
+	return slices.DeleteFunc(slices.Clone(l.Parts), func(p loss.Part) bool { return p.Client != "" && p.KeyService != l.Store })
 }
 
 // read takes each part once, since two commands may have saved it at the same time.
@@ -81,6 +98,7 @@ func (o *Operator) read(ctx context.Context, l *List) (pages int, _ error) {
 	for seen := map[keelwright.ID]bool{}; ; pages++ {
 		a, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Read, Page: pages})
 		if err != nil || len(a.Parts) == 0 {
+			sortByTime(l.Parts)
 			return pages, err
 		}
 		for _, p := range a.Parts {
@@ -91,7 +109,7 @@ func (o *Operator) read(ctx context.Context, l *List) (pages int, _ error) {
 	}
 }
 
-func (o *Operator) save(ctx context.Context, l *List, page int, parts []loss.Part) error {
+func (o *Operator) save(ctx context.Context, l *List, page int, parts []loss.Part) (next int, _ error) {
 	for ; len(parts) > 0; page++ {
 		n := 0
 		for size := 0; n < min(len(parts), loss.MaxParts) && size < loss.MaxPartsBytes; n++ {
@@ -99,19 +117,30 @@ func (o *Operator) save(ctx context.Context, l *List, page int, parts []loss.Par
 			size += len(entry)
 		}
 		if _, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Save, At: l.restore.At, Page: page, Parts: parts[:n]}); err != nil {
-			return err
+			return page, err
 		}
 		parts = parts[n:]
 	}
-	return nil
+	return page, nil
 }
 
 func (o *Operator) close(ctx context.Context, l *List) error {
-	_, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Close, At: l.restore.At, GiveUp: len(l.Gaps) > 0})
-	if err == nil {
-		l.Gaps, l.GaveUp, l.restore.Closed = nil, l.GaveUp || len(l.Gaps) > 0, true
+	q := loss.Question{Verb: loss.Close, At: l.restore.At, GiveUp: len(l.Gaps) > 0, NoKeys: !l.restore.Closed && len(l.Keyed()) == 0}
+	if _, err := o.ask(ctx, l.Store, q); err != nil {
+		return err
 	}
-	return err
+	l.Gaps = nil
+	return o.describe(ctx, l)
+}
+
+// FreeKeys lets a key commit though the list cannot show that the store has not lost it.
+func (o *Operator) FreeKeys(ctx context.Context, l *List) error {
+	if l.Doubt != loss.Open {
+		return nil
+	} else if _, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.FreeKeys, At: l.restore.At}); err != nil {
+		return err
+	}
+	return o.describe(ctx, l)
 }
 
 // Settle marks some parts of a list as needing no repair.
@@ -147,10 +176,14 @@ func (o *Operator) SettleAll(ctx context.Context, l *List) error {
 	for _, p := range l.Left() {
 		ids = append(ids, p.ID)
 	}
-	if !l.Kept {
-		l.Parts = nil
-	} else if err := o.Settle(ctx, l, ids); err != nil {
-		return err
+	if l.Kept {
+		if err := o.Settle(ctx, l, ids); err != nil {
+			return err
+		}
 	}
-	return o.close(ctx, l)
+	err := o.close(ctx, l)
+	for i := 0; i < len(l.Parts) && !l.Kept && err == nil; i++ {
+		l.Parts[i].State = loss.WasSettled
+	}
+	return err
 }

@@ -27,11 +27,12 @@ const answerWait = 30 * time.Second
 type Operator struct {
 	// Progress, if set, is told what a long wait is for.
 	Progress func(string)
+	// Without names the stores that are gone for good. Any other may come back with its keys, even if it is revoked.
+	Without []string
 
 	admin    *admin.Client
 	client   *keelwright.Client
 	services []admin.ServiceSummary
-	gone     []string
 }
 
 // Connect needs a profile that has come from a file.
@@ -44,13 +45,6 @@ func Connect(ctx context.Context, inspector *admin.Client) (*Operator, error) {
 	defer cancel()
 	c, err := keelwright.Dial(ctx, inspector.Profile().Path())
 	o := &Operator{admin: inspector, client: c, services: admin.SummariseServices(answers)}
-	for _, a := range answers {
-		for i := 0; a.View != nil && i < len(a.View.Services); i++ {
-			if s := a.View.Services[i]; s.Revoked {
-				o.gone = append(o.gone, s.Name)
-			}
-		}
-	}
 	return o, err
 }
 
@@ -65,7 +59,7 @@ func (o *Operator) Stores(name string) (stores []string, err error) {
 		}
 	}
 	for _, s := range o.services {
-		if (name == "" || s.Name == name || shard.Service(s.Name) == name) && (len(s.ConnectedTo) > 0 || !slices.Contains(o.gone, s.Name)) {
+		if (name == "" || s.Name == name || shard.Service(s.Name) == name) && !slices.Contains(o.Without, s.Name) {
 			stores = append(stores, s.Name)
 		}
 	}
@@ -89,7 +83,7 @@ func (o *Operator) ask(ctx context.Context, store string, q loss.Question) (a lo
 	case why == nil:
 		return a, json.Unmarshal(reply.Value, &a)
 	case why.Cause == protocol.Unreachable:
-		return a, fmt.Errorf("%s is not connected: start it, and if its store is refused, give it the generation that its error names", store)
+		return a, fmt.Errorf("%s is not connected: start it, and if its store is refused, give it the generation that its error names. If it is gone for good, give --without %[1]s", store)
 	case why.Cause == protocol.Invalid:
 		return a, fmt.Errorf("%s cannot be asked, most likely because it or the acceptors are of an earlier release (%s)", store, printable.String(why.Reason))
 	case why.Cause == protocol.Failed:

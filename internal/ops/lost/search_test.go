@@ -10,56 +10,53 @@ import (
 	"github.com/keelwright/keelwright/internal/protocol"
 )
 
-func TestAListIsCompleteOnlyIfTheCopyIsShownToBeLaterThanWhatIsForgotten(t *testing.T) {
-	now := time.Unix(2e9, 0)
-	ago := func(minutes int) time.Time { return now.Add(-time.Duration(minutes) * time.Minute) }
+func TestADroppedEpochIsAGapUnlessTheBackupsFloorPassesItOrItLackedTheService(t *testing.T) {
+	restored := time.Unix(2e9, 0)
 	for name, c := range map[string]struct {
-		had, lost    []int // minutes ago; the restore was five minutes ago, and the retention is an hour
-		firstRestore int
-		gap          *Gap
-		complete     bool
+		floor, namedBelow uint32
+		gap               bool
 	}{
-		"the store has an older commit than all that it lacks": {had: []int{30, 1}, lost: []int{10}, complete: true},
-		"it lacks nothing, and has an old commit":              {had: []int{30}, complete: true},
-		"it has only commits from after the restore":           {had: []int{4, 1}, lost: []int{50}},
-		"its clock is a minute ahead":                          {had: []int{6}},
-		"it has none":                                          {},
-		"it lacks an older commit than any that it has":        {had: []int{30}, lost: []int{40, 10}},
-		"an earlier restore was never listed":                  {had: []int{30}, lost: []int{10}, firstRestore: 40},
-		"some rosters from before the copy are unknown":        {had: []int{30}, gap: &Gap{From: ago(50), To: ago(45)}, complete: true},
-		"some rosters from after the copy are unknown":         {had: []int{30}, gap: &Gap{From: ago(50), To: ago(20)}},
-		"some rosters of unknown age are unknown":              {had: []int{30}, gap: &Gap{}},
-		"some rosters from after the restore are unknown":      {had: []int{30}, gap: &Gap{From: ago(1)}, complete: true},
+		"the floor passes them all":                   {floor: 10, namedBelow: 10},
+		"it passes all that name the service":         {floor: 6, namedBelow: 6},
+		"it stops short of one that names it":         {floor: 5, namedBelow: 6, gap: true},
+		"the backup is from before the series":        {namedBelow: 1, gap: true},
+		"the series never had a part of that service": {},
 	} {
-		s := search{forgotten: true, catalog: catalog{retention: time.Hour}}
-		s.restore = loss.Restore{At: uint32(ago(5).Unix()), Since: uint32(ago(max(c.firstRestore, 5)).Unix())}
-		for _, minutes := range c.had {
-			s.had = append(s.had, ago(minutes))
+		s, w := search{restore: loss.Restore{At: uint32(restored.Unix())}}, &walk{left: below(10).Minus(below(c.floor))}
+		if err := s.searchSeries(t.Context(), series{dropped: below(10), namedBelow: c.namedBelow}, w); err != nil {
+			t.Fatal(err)
 		}
-		for _, minutes := range c.lost {
-			s.lost = append(s.lost, loss.Part{Time: ago(minutes)})
-		}
-		if c.gap != nil {
-			s.addGap(*c.gap)
-		}
-		if s.boundGaps(now); (len(s.gaps) == 0) != c.complete {
+		// With no later epoch to date it, the gap lasts until the restore, whatever the retention is now.
+		if s.addGapsOfThePast(map[protocol.SeriesID]*walk{1: w}); (len(s.gaps) == 1) != c.gap || c.gap && !s.gaps[0].To.Equal(restored) {
 			t.Errorf("if %s, the gaps are %v", name, s.gaps)
 		}
 	}
 }
 
 func TestAGroupThatBeganEmptyLeavesAGapUnlessTheCopyIsLater(t *testing.T) {
-	now := time.Unix(2e9, 0)
-	restored, founded := uint32(now.Unix()), now.Add(-30*time.Minute)
-	for had, gaps := range map[time.Duration]int{-10 * time.Minute: 1, 10 * time.Minute: 0, 31 * time.Minute: 1} {
-		s := search{
-			catalog: catalog{retention: time.Hour, beganEmpty: map[protocol.GroupID]bool{1: true}},
-			restore: loss.Restore{At: restored, Since: restored},
-			oldest:  map[protocol.GroupID]time.Time{1: founded},
-			had:     []time.Time{founded.Add(had)},
+	const id, otherGroups = protocol.SeriesID(1), protocol.SeriesID(1 << 62)
+	for gaps, floors := range []map[protocol.SeriesID]uint32{{id: 1}, {otherGroups: 9}} {
+		s := search{catalog: catalog{beganEmpty: map[protocol.GroupID]bool{id.Group(): true}}, floors: floors}
+		if s.addGapsOfThePast(map[protocol.SeriesID]*walk{id: {}, otherGroups: {}}); len(s.gaps) != gaps {
+			t.Errorf("with the floors %v, the gaps are %v", floors, s.gaps)
 		}
-		if s.boundGaps(now); len(s.gaps) != gaps {
-			t.Errorf("if the store has a commit from %v after the founding, the gaps are %v", had, s.gaps)
+	}
+}
+
+func TestOnlyTheAcceptorThatMintsInASeriesBoundsItBelowItsReach(t *testing.T) {
+	const id = protocol.SeriesID(1)
+	opener, other := id.OpeningAcceptor(), id.OpeningAcceptor()+1
+	late := admin.Series{ID: id, Used: 3, Reach: 16}
+	for name, c := range map[string]struct {
+		views map[protocol.AcceptorID]admin.Series
+		bound uint32
+	}{
+		"it answers":       {map[protocol.AcceptorID]admin.Series{opener: {ID: id, Used: 5, Reach: 16, Minting: true}, other: late}, 5},
+		"it is away":       {map[protocol.AcceptorID]admin.Series{other: late}, 16},
+		"it has restarted": {map[protocol.AcceptorID]admin.Series{opener: late, other: late}, 16},
+	} {
+		if got := mergeSeries(c.views).bound; got != c.bound {
+			t.Errorf("if %s, the bound is %d, and should be %d", name, got, c.bound)
 		}
 	}
 }

@@ -55,6 +55,16 @@ func MayHaveCommitted(named []protocol.Named, n uint32, services []string) bool 
 	return covers(anybody) || slices.ContainsFunc(services, func(name string) bool { return covers(protocol.TagOf(name)) })
 }
 
+// NamedBelow returns the epoch from which on [MayHaveCommitted] is false of a service.
+func NamedBelow(named []protocol.Named, service string) (below uint32) {
+	for _, tag := range []protocol.ServiceTag{anybody, protocol.TagOf(service)} {
+		if i, found := find(named, tag); found {
+			below = max(below, named[i].Below)
+		}
+	}
+	return below
+}
+
 func find(named []protocol.Named, tag protocol.ServiceTag) (int, bool) {
 	return slices.BinarySearchFunc(named, tag, func(x protocol.Named, tag protocol.ServiceTag) int { return bytes.Compare(x.Service[:], tag[:]) })
 }

@@ -26,10 +26,11 @@ type Server interface {
 	Held(context.Context) ([]protocol.Part, error)
 	HasMark(context.Context, protocol.Epoch) (bool, error)
 	ReadFloor(ctx context.Context, name string) (uint32, error)
-	RestoredAt(ctx context.Context, service string) (uint32, error) // in Unix seconds, or 0
-	Raise(context.Context, ...protocol.Epoch) error                 // marks, durably
-	Vouch() error                                                   // fails if the store may lack what a failover has lost
-	Wake()                                                          // takes a turn
+	RestoredAt(ctx context.Context, service string) (uint32, error)    // in Unix seconds, or 0
+	IsOver(ctx context.Context, store string, at uint32) (bool, error) // no key that such a restore has lost would still be kept
+	Raise(context.Context, ...protocol.Epoch) error                    // marks, durably
+	Vouch() error                                                      // fails if the store may lack what a failover has lost
+	Wake()                                                             // takes a turn
 	Stopped() <-chan struct{}
 	Wait() error // says why it has stopped
 }

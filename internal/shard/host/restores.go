@@ -105,7 +105,23 @@ func (s *Shard) bequeath(ctx context.Context) (shard.Restores, error) {
 		return nil, err
 	}
 	own, err := s.server.RestoredAt(ctx, s.name)
-	return restores.With(int(s.initial.Shard), own), err
+	if err != nil {
+		return nil, err
+	}
+	return s.stillDoubted(ctx, restores.With(int(s.initial.Shard), own))
+}
+
+// stillDoubted leaves out the restores whose doubts are over, since a slot's new owner begins to count each anew.
+func (s *Shard) stillDoubted(ctx context.Context, restores shard.Restores) (shard.Restores, error) {
+	var left shard.Restores
+	for n, at := range restores {
+		if over, err := s.server.IsOver(ctx, shard.Name(shard.Service(s.name), n), at); err != nil {
+			return nil, err
+		} else if !over {
+			left = left.With(n, at)
+		}
+	}
+	return left, nil
 }
 
 func (s *Shard) inherit(ctx context.Context, restores shard.Restores) error {

@@ -37,6 +37,11 @@ func TestARepairDoesNotDoubleARetryThatNoCopyStopped(t *testing.T) {
 	restoreYard()
 	w.acceptLossOf("yard", yard)
 
+	if _, err := book(1); !isHeld(err) {
+		t.Errorf("with no list, a retry ended with %v", err)
+	}
+	w.freeKeys("yard")
+	w.freeKeys("vessel") // which may have lost the copy
 	must(book(1))
 	w.lost()
 	if _, err := w.repair(retried, 1); !errors.Is(err, keelwright.ErrAborted) || vessel.count(1) != 1 {
@@ -118,11 +123,19 @@ func TestALostKeyThatNoAcceptorKnows(t *testing.T) {
 	t.Run("is applied once", func(t *testing.T) {
 		w, vessel, id, book := lose(t)
 		retry := book()
-		if _, err := w.repair(id, 1); vessel.count(1) != 1 {
+		if retry == nil {
+			t.Error("the key has committed again")
+		}
+		if _, err := w.repair(id, 1); vessel.count(1) > 1 {
 			t.Errorf("the retry ended with %v and the repair with %v, and the vessel has the order %d times", retry, err, vessel.count(1))
 		}
-		if _, err := w.repairWith(1, keelwright.RepairKeyed("vessel", id, "vessel", "order-1")); !errors.Is(err, keelwright.ErrAborted) && retry == nil || vessel.count(1) != 1 {
+		if _, err := w.repairWith(1, keelwright.RepairKeyed("vessel", id, "vessel", "order-1")); err != nil || vessel.count(1) != 1 {
 			t.Errorf("the retry ended with %v and a repair with its key with %v, and the vessel has the order %d times", retry, err, vessel.count(1))
+		}
+		w.awaitWarning(false) // the repair has said what the key was, so the list has them all
+		must(w.book(2))
+		if book(); vessel.count(1) != 1 {
+			t.Errorf("after one more retry the vessel has the order %d times", vessel.count(1))
 		}
 	})
 	// These save their entries by hand, since a slow machine can let the epoch close before the crash.
@@ -131,27 +144,33 @@ func TestALostKeyThatNoAcceptorKnows(t *testing.T) {
 	t.Run("is stated at a shard", testStatedKeysOfShards)
 }
 
-// The list is kept for good, and a key is not.
+// The list is kept for good, and a key is not. With these retentions a key lasts for about a minute, by the store's own count.
 func TestAListedKeyIsFreeAfterItsRetention(t *testing.T) {
-	w := newWorld(t, 0)
+	w, brief := newWorld(t, time.Second), keelwright.WithKeyRetention(time.Second)
 	vessel := newEmbedded(w)
-	stop := w.serve("vessel", vessel)
-	restore := w.copyOf(vessel, &stop)
+	stop := w.serve("vessel", vessel, brief)
+	restore := w.copyOf(vessel, &stop, brief)
 	book := func(key string) (keelwright.Result, error) {
 		return w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", Payload: []byte(key)}}, keelwright.Key("vessel", key))
 	}
-	var parts []loss.Part
-	for key, age := range map[string]time.Duration{"old": 26 * time.Hour, "new": 23 * time.Hour} {
-		parts = append(parts, loss.Part{ID: must(book(key)).ID, Time: time.Now().Add(-age), Client: "desk", Key: []byte(key), KeyService: "vessel"})
-	}
+	// An acceptor's clock that is days behind must not free it.
+	part := loss.Part{ID: must(book("old")).ID, Time: time.Now().Add(-50 * time.Hour), Client: "desk", Key: []byte("old"), KeyService: "vessel"}
+	began := time.Now()
 	restore()
-	w.list(parts...)
-	if _, err := book("new"); !errors.Is(err, keelwright.ErrLost) {
-		t.Errorf("a key that should still be kept gave %v", err)
+	w.list(part)
+	for {
+		r, err := book("old")
+		if err == nil && !r.Repeated {
+			break
+		} else if !errors.Is(err, keelwright.ErrUnknown) || w.ctx.Err() != nil {
+			t.Fatalf("the listed key gave %+v, %v", r, err)
+		}
+		time.Sleep(time.Second)
 	}
-	if r, err := book("old"); err != nil || r.Repeated {
-		t.Errorf("a key that would have expired gave %+v, %v", r, err)
+	if took := time.Since(began); took < time.Minute {
+		t.Errorf("the key was free after %v", took)
 	}
+	must(book("new")) // though no list was ever closed
 }
 
 // A replica that cannot reach the database while a loss is accepted has no reason to stop, and goes on.

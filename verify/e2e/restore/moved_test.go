@@ -62,6 +62,7 @@ func TestARepairDoesNotDoubleARetryWhoseKeyHasMoved(t *testing.T) {
 		s.parts[n] = loss.Part{ID: s.parts[n].ID, Services: s.parts[n].Services} // no acceptor knew these keys
 	}
 	s.list(s.parts...)
+	s.freeKeys("vessel")
 	s.asMover("shard", "add", secondShard)
 	cases := map[string]bool{}
 	for n, part := range s.parts {

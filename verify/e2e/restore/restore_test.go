@@ -82,7 +82,7 @@ func (w *world) restoreAndRepair(vessel books) {
 		r, err := w.book(n)
 		if err == nil && r.Repeated { // the store has applied it since we looked
 			continue
-		} else if retried++; !errors.Is(err, keelwright.ErrLost) || !errors.Is(err, keelwright.ErrUnknown) || r.ID != id {
+		} else if retried++; !names(r, err, id) {
 			w.Fatalf("a retry of the lost order %d ended with %v, %v", n, r.ID, err)
 		}
 		if retried == 1 {
@@ -165,6 +165,9 @@ func (w *world) restoreAndRepair(vessel books) {
 	repairers.Wait()
 
 	w.awaitWarning(false)
+	if out, ok := w.keelwright("key", "desk", first.RepairKey); !ok || !strings.Contains(out, "Outcome: committed.") {
+		w.Errorf("of a repair that has committed, `keelwright key` said: %s", out)
+	}
 	if after := w.lost(); !after.Complete || len(after.Lost) > 0 || after.Repaired != len(rest) {
 		w.Fatalf("after the repairs the list is %+v", after)
 	}
@@ -231,8 +234,15 @@ func TestAListSaysFromWhenItCannotKnow(t *testing.T) {
 	if _, err := w.book(1); !errors.Is(err, keelwright.ErrLost) || w.billing.count(1) != 1 {
 		t.Errorf("its retry ended with %v, and billing has it %d times", err, w.billing.count(1))
 	}
-	w.lost("--settle-all")
+	if after := w.lost("--settle-all"); !r.Complete && len(after.KeysHeld) != 1 {
+		t.Errorf("settling a gap has freed the keys: %+v", after)
+	}
+	w.lost("--free-keys")
 	w.awaitWarning(false)
+	if _, err := w.book(1); !errors.Is(err, keelwright.ErrUnknown) || w.billing.count(1) != 1 {
+		t.Errorf("with the keys freed, its retry ended with %v, and billing has it %d times", err, w.billing.count(1))
+	}
+	must(w.book(4))
 	if after := w.lost(); after.Complete && !r.Complete || len(after.Unknown) > 0 {
 		t.Errorf("once its gap has been settled, the list is %+v", after)
 	}
@@ -280,6 +290,13 @@ func TestKeySaysWhetherAKeyHasCommitted(t *testing.T) {
 	}
 	stop()
 	w.wantKey(1, "Outcome: unknown", "vessel is not connected")
+	if out, ok := w.keelwright("revoke", "service/vessel", "--authority", w.cluster.Authority()); !ok {
+		t.Fatal(out)
+	}
+	w.wantKey(1, "Outcome: unknown")
+	if out, ok := w.keelwright("key", "desk", "order-1", "--without", "vessel"); !ok || !strings.Contains(out, "not committed") {
+		t.Errorf("without the revoked service, it said: %s", out)
+	}
 }
 
 // The control is TestAListIsCompleteThoughAcceptorsHaveCrashed.

@@ -52,6 +52,10 @@ func testStatedKeys(t *testing.T) {
 		}
 	}
 
+	if _, err := book(retried, tea); !isHeld(err) {
+		t.Errorf("the retry of an order whose key no list has ended with %v", err)
+	}
+	w.freeKeys("vessel")
 	must(book(retried, tea))
 	if _, err := w.repairWith(retried, keelwright.RepairKeyed("vessel", parts[retried].ID, "vessel", key(retried))); !errors.Is(err, keelwright.ErrAborted) {
 		t.Errorf("the repair of an order that has committed again ended with %v", err)
@@ -108,6 +112,8 @@ func testStatedKeysOfAnotherService(t *testing.T) {
 		return w.repairWith(n, keelwright.RepairKeyed("vessel", parts[n].ID, "yard", fmt.Sprint("order-", n)))
 	}
 
+	w.freeKeys("yard")
+	w.freeKeys("vessel") // which may have lost the copy
 	must(book(retried))
 	if _, err := repair(retried); !errors.Is(err, keelwright.ErrAborted) {
 		t.Errorf("the repair of an order that has committed again ended with %v", err)
@@ -140,7 +146,7 @@ func testStatedKeysOfShards(t *testing.T) {
 	w.asMover("shard", "add", second)
 	restore := w.copyOf(first, &stop, sharded)
 	do := func(ref string, key keelwright.TxOption) (keelwright.Result, error) {
-		return w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", By: ref, Payload: []byte(ref)}}, key, keelwright.ReadYourWrites())
+		return w.desk.Exec(w.ctx, []keelwright.Op{{Service: "vessel", By: ref, Payload: []byte(ref)}}, key, keelwright.Fingerprint([]byte(ref)), keelwright.ReadYourWrites())
 	}
 	ids, apart := map[string]keelwright.ID{}, 0
 	var parts []loss.Part

@@ -125,7 +125,7 @@ func TestAShardsRepairDoesNotDoubleWhatHasMoved(t *testing.T) {
 	if repaired == 0 || moved == 0 || repaired+moved != orders {
 		t.Errorf("of %d orders, %d were repaired and %d had moved", orders, repaired, moved)
 	}
-	w.lost("--settle-all")
+	w.lost("--settle-all", "--free-keys") // it has lost a move
 	w.awaitWarning(false)
 	for n := range orders {
 		if r, err := book(n); !r.Repeated {
@@ -156,6 +156,10 @@ func TestOnlyAListedPartIsAppliedAgain(t *testing.T) {
 	if _, err := w.repair(kept, 3); !errors.Is(err, keelwright.ErrAborted) {
 		t.Errorf("the repair of a part that the store has ended with %v", err)
 	}
+	if _, err := w.book(5); !isHeld(err) {
+		t.Errorf("with no list, a new key ended with %v", err)
+	}
+	w.freeKeys("vessel")
 	if r, err := w.book(5); err != nil || r.Repeated {
 		t.Errorf("a new key gave %+v, %v", r, err)
 	}

@@ -47,6 +47,7 @@ func TestAKeyThatCommitsAfterARestoreIsNotCalledLost(t *testing.T) {
 				t.Fatalf("the retry of a key that is lost ended with %v", err)
 			}
 
+			w.freeKeys("vessel")
 			ref, key, twins := []byte("order-3"), keelwright.Key("vessel", "order-3"), make(chan keelwright.ID, 1)
 			twin := func() {
 				if !failed {

@@ -136,7 +136,8 @@ type report struct {
 		From, To time.Time
 		Reason   string
 	}
-	Repaired, Settled int
+	Repaired, Settled, Undone int
+	KeysHeld                  []string `json:"keys_held"`
 }
 
 type lostPart struct {
@@ -149,10 +150,15 @@ type lostPart struct {
 }
 
 // lost also checks the exit status.
-func (w *world) lost(flags ...string) (r report) {
+func (w *world) lost(flags ...string) report {
 	w.Helper()
-	out, ok := w.keelwright(append([]string{"lost", "vessel", "--json"}, flags...)...)
-	if err := json.Unmarshal([]byte(out), &r); err != nil || ok != (len(r.Unknown)+len(r.Lost) == 0) {
+	return w.lostOf("vessel", flags...)
+}
+
+func (w *world) lostOf(service string, flags ...string) (r report) {
+	w.Helper()
+	out, ok := w.keelwright(append([]string{"lost", service, "--json"}, flags...)...)
+	if err := json.Unmarshal([]byte(out), &r); err != nil || ok != (len(r.Unknown)+len(r.Lost)+len(r.KeysHeld) == 0) {
 		w.Fatalf("`keelwright lost` succeeded: %t, and said: %s", ok, out)
 	}
 	return r
@@ -197,15 +203,36 @@ func (w *world) book(n int) (keelwright.Result, error) {
 
 // list saves entries on the vessel's list, with no search.
 func (w *world) list(parts ...loss.Part) {
+	w.tell("vessel", loss.Question{Verb: loss.Save, Parts: parts})
+}
+
+// freeKeys does what --free-keys does, with no search before it.
+func (w *world) freeKeys(store string) { w.tell(store, loss.Question{Verb: loss.FreeKeys}) }
+
+func (w *world) tell(store string, q loss.Question) {
 	admin := must(keelwright.Dial(w.ctx, w.cluster.Admin()))
 	defer admin.Close()
 	ask := func(q loss.Question) (a loss.Answer) {
 		request := steps.Request{Kind: steps.Operate, Data: must(json.Marshal(q))}
-		reply := must((*client.Client)(admin).Conn().Request(w.ctx, steps.Outgoing{Service: "vessel", MaxWait: time.Minute, Request: request}))
+		reply := must((*client.Client)(admin).Conn().Request(w.ctx, steps.Outgoing{Service: store, MaxWait: time.Minute, Request: request}))
+		if reply.Failure != nil {
+			w.Fatalf("%s was told to %s, and said: %s", store, q.Verb, reply.Failure.Reason)
+		}
 		check(json.Unmarshal(reply.Value, &a))
 		return a
 	}
-	ask(loss.Question{Verb: loss.Save, At: ask(loss.Question{Verb: loss.Describe}).Restore.At, Parts: parts})
+	q.At = ask(loss.Question{Verb: loss.Describe}).Restore.At
+	ask(q)
+}
+
+// isHeld reports whether a try has applied nothing, since the key's store cannot yet tell whether it has lost the key.
+func isHeld(err error) bool {
+	return errors.Is(err, keelwright.ErrUnknown) && strings.Contains(err.Error(), "an operator must run `keelwright lost")
+}
+
+// names reports whether a retry was told that a commit is lost. A copy of a key has no digest, so an Exec has the id only as text.
+func names(r keelwright.Result, err error, id keelwright.ID) bool {
+	return errors.Is(err, keelwright.ErrLost) && errors.Is(err, keelwright.ErrUnknown) && (r.ID == id || r.ID == keelwright.ID{} && strings.Contains(err.Error(), id.String()))
 }
 
 func (w *world) repair(id keelwright.ID, n int) (keelwright.Result, error) {

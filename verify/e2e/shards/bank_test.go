@@ -59,6 +59,7 @@ type bank struct {
 	branches  []branch
 	served    []*keelwright.Service // one replica of each
 	stores    []keelwright.Store
+	holdsKeys bool // its operator frees none
 }
 
 // turns bounds the banks that run at once. Each has a cluster with real deadlines in this process, and
@@ -95,8 +96,11 @@ func (b *bank) startWith(profile string, store keelwright.Store, opts ...keelwri
 	return s
 }
 
-// word is the operator's, for a shard's store.
+// word is the operator's, for a shard's store. These clusters have no admin to make a list, so the keys are freed with it.
 func (b *bank) word(n int, store keelwright.Store, generation uint64) keelwright.Option {
+	if generation > 0 && !b.holdsKeys {
+		word.FreeKeys(store, shard.Name(service, n))
+	}
 	return word.For(b.cluster.ServiceProfile(shard.Name(service, n)), store, generation)
 }
 

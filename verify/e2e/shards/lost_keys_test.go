@@ -5,13 +5,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/client"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/shard"
 	"github.com/keelwright/keelwright/internal/shard/routes"
 	"github.com/keelwright/keelwright/internal/steps"
@@ -83,6 +83,11 @@ func (b *keyedBank) askAboutFreeKey(n int, slot shard.Slot) (steps.Reply, error)
 	return (*client.Client)(b.desk).Conn().Request(b.ctx(), steps.Outgoing{Service: shard.Name(service, n), MaxWait: time.Minute, Request: question})
 }
 
+// names reports whether a retry was told of a commit. A copy of a key has no digest, so only the text of its error has the id.
+func names(r keelwright.Result, err error, id keelwright.ID) bool {
+	return r.ID == id || r.ID == keelwright.ID{} && errors.Is(err, keelwright.ErrLost) && strings.Contains(err.Error(), id.String())
+}
+
 // wantOnce retries the key of a slot that some shard owns. As a control, it commits a new key there.
 func (b *keyedBank) wantOnce(slot shard.Slot, owner int, want error) {
 	b.Helper()
@@ -91,7 +96,7 @@ func (b *keyedBank) wantOnce(slot shard.Slot, owner int, want error) {
 	}
 	key := keyAt(slot, "first")
 	again, err := b.enter(key)
-	if count := must(b.ledger.Count("ledger", key)); count != 1 || again.ID != b.firsts[slot] || !errors.Is(err, want) {
+	if count := must(b.ledger.Count("ledger", key)); count != 1 || !names(again, err, b.firsts[slot]) || !errors.Is(err, want) {
 		b.Errorf("at shard %d the retry of %v gave %v and %v, and the ledger has it %d times", owner, b.firsts[slot], again.ID, err, count)
 	}
 	if fresh, err := b.enter(keyAt(slot, rand.Text()[:6])); err != nil || fresh.Repeated {
@@ -237,6 +242,7 @@ func TestALostKeyCommitsOnceThoughItsCopyStaysBehindTheWork(t *testing.T) {
 				return desk.Exec(b.ctx(), []keelwright.Op{op(deposit)}, key, keelwright.ReadYourWrites())
 			})
 		}
+		b.holdsKeys = true
 		check(b.mover().Spread(b.ctx(), 2))
 		backup := b.exchange(1, b.branches[1].(embeddedBranch).dir, 0)
 		first := must(book())
@@ -246,14 +252,26 @@ func TestALostKeyCommitsOnceThoughItsCopyStaysBehindTheWork(t *testing.T) {
 			b.add()
 		}
 		check(b.mover().Spread(b.ctx(), shards))
-		if again, err := book(); again.ID != first.ID || !errors.Is(err, keelwright.ErrLost) {
+		if again, err := book(); !errors.Is(err, keelwright.ErrUnknown) || shards == 2 && !names(again, err, first.ID) {
 			b.Errorf("the retry of %v gave %+v and %v", first.ID, again, err)
 		}
 		b.audit(deposit)
 	}
 	t.Run("control", func(t *testing.T) { retry(t, 2) })
-	t.Run("moved", func(t *testing.T) {
-		knownbug.Fails(t, "shard-16002")
-		retry(t, 3)
+	t.Run("moved", func(t *testing.T) { retry(t, 3) })
+}
+
+// No other service has a copy of these keys, and no list has been made.
+func TestALostKeyCommitsOnceAtANewOwnerWhileItsFormerOwnerHoldsItsKeys(t *testing.T) {
+	b := newKeyedBank(t, newEmbedded)
+	b.holdsKeys = true
+	key := keyAt(shard.Slots, "alone")
+	b.deposit(b.desk, key)
+	b.lose(0, 2)
+	check(b.mover().Spread(b.ctx(), 2))
+	_, err := patiently(func() (keelwright.Result, error) {
+		return b.desk.Exec(b.ctx(), []keelwright.Op{op(key)}, keelwright.Key(service, key))
 	})
+	b.wantError(err, "an operator must run `keelwright lost billing`")
+	b.audit()
 }

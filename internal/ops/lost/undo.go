@@ -1,0 +1,97 @@
+// Safety: a mistake in this file can give a wrong answer.
+
+package lost
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/loss"
+)
+
+// If every service has lost its part, as after a restore of all to one pause, a transaction can be given up. Its key is then free,
+// and its caller may send it again. That must never happen while some service has the work, or may still get it by a repair.
+
+// MayBeUndone returns one of some parts that has a key, and that all its other services have been restored and lack too.
+func (o *Operator) MayBeUndone(ctx context.Context, store string, parts []loss.Part) (_ keelwright.ID, found bool) {
+	restored := map[string]bool{}
+	has := func(other string, id keelwright.ID) bool {
+		if is, known := restored[other]; other == store || known && !is {
+			return other != store
+		}
+		a, err := o.ask(ctx, other, loss.Question{Verb: loss.Sift, IDs: []keelwright.ID{id}})
+		restored[other] = err == nil && a.Restore.At > 0
+		return !restored[other] || len(a.Findings) != 1 || a.Findings[0] == loss.Has
+	}
+	for _, p := range parts {
+		if len(p.Key) > 0 && len(p.Services) > 1 && !slices.ContainsFunc(p.Services, func(other string) bool { return has(other, p.ID) }) {
+			return p.ID, true
+		}
+	}
+	return keelwright.ID{}, false
+}
+
+// Undo gives up some parts of a list, in every service that has lost one. It changes nothing unless each has them listed as lost.
+func (o *Operator) Undo(ctx context.Context, l *List, parts []loss.Part) error {
+	lists := map[string]*List{l.Store: l}
+	first, last := map[string][]keelwright.ID{}, map[string][]keelwright.ID{}
+	for _, p := range parts {
+		for _, store := range p.Services {
+			if lists[store] == nil {
+				other, err := o.List(ctx, store)
+				if err != nil {
+					return err
+				}
+				lists[store] = other
+			}
+			if store == p.KeyService {
+				last[store] = append(last[store], p.ID)
+			} else {
+				first[store] = append(first[store], p.ID)
+			}
+		}
+	}
+	rounds := []map[string][]keelwright.ID{first, last} // a key is free only once no repair can commit anywhere
+	for _, round := range rounds {
+		for store, ids := range round {
+			if err := lists[store].checkStates(ids, loss.Lost, loss.WasUndone); err != nil {
+				return fmt.Errorf("nothing was undone: %w", err)
+			}
+		}
+	}
+	for _, round := range rounds {
+		for _, store := range slices.Sorted(maps.Keys(round)) {
+			for some := range slices.Chunk(round[store], loss.MaxParts) {
+				if _, err := o.ask(ctx, store, loss.Question{Verb: loss.Undo, At: lists[store].restore.At, IDs: some}); err != nil {
+					return err
+				}
+			}
+			if _, err := o.read(ctx, lists[store]); err != nil {
+				return err
+			} else if err := lists[store].checkStates(round[store], loss.WasUndone); err != nil {
+				return fmt.Errorf("a repair has come in between, so its key stays taken, and any other service's part must be mended by hand: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (l *List) checkStates(ids []keelwright.ID, allowed ...loss.State) error {
+	states := map[keelwright.ID]loss.State{}
+	for _, p := range l.Parts {
+		states[p.ID] = p.State
+	}
+	for _, id := range ids {
+		if !l.Kept {
+			return fmt.Errorf("the store of %s cannot keep a list", l.Store)
+		} else if states[id] == "" {
+			return fmt.Errorf("%s has not listed %v as lost", l.Store, id)
+		} else if !slices.Contains(allowed, states[id]) {
+			return fmt.Errorf("the part of %s in %v is %s", l.Store, id, states[id])
+		}
+	}
+	return nil
+}
