@@ -51,6 +51,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [xa-short-path](xa-short-path.md): a third fewer statements for a plain part in MySQL, and why that gained little.
 - [xa-cost](xa-cost.md): the round trips, flushes and CPU of a part in MariaDB and MySQL, and why the targets were missed.
 - [checking-a-store](checking-a-store.md): A store may finish after one group's check, and begin only after every group's.
+- [keys-after-a-restore](keys-after-a-restore.md): Why a restored store holds its keys and its floors until it has been listed.
 - [whole-books](whole-books.md): Listing what a restored store lacks, repairing each part once, and keeping a lost key from committing again.
 - [store-identity](store-identity.md): Every part names its cluster, and only an operator lets a store go back in time.
 - [a-first-start-needs-only-a-majority](a-first-start-needs-only-a-majority.md): Why no design both serves a new service beside a bare majority and refuses every second store.

@@ -1,5 +1,7 @@
 # Restoring one service, and getting whole books
 
+This is the design of `aeb32630`. [Later rules](keys-after-a-restore.md) replaced how it proves a list, and when it calls a key free.
+
 ## The problem
 
 In a trial of `3970b333`, one service was restored from a backup that was eight seconds old. 57 bookings then had an invoice and no slot, and nothing listed them. `status` said `up`. When the service that kept the keys was restored, a retry was invoiced twice.

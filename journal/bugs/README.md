@@ -994,7 +994,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [shard-11002](shard-11002-a-lost-key-commits-again-after-a-move.md) | A lost key commits again after its slot has moved | fixed |
 | [shard-12001](shard-12001-a-key-commits-again-at-its-former-owner.md) | A key committed again at the shard that had given it away | fixed |
 | [shard-16001](shard-16001-a-keys-former-owner-had-no-part-in-the-retry.md) | A key committed again if its former owner had no part in the retry | fixed |
-| [shard-16002](shard-16002-an-unlisted-key-with-no-copy-commits-again.md) | A lost key with no copy in reach commits again until it is listed | open |
+| [shard-16002](shard-16002-an-unlisted-key-with-no-copy-commits-again.md) | A lost key with no copy in reach commits again until it is listed | fixed |
 | [sql-16003](sql-16003-a-move-made-the-claims-witness-expire.md) | A move made the claims' witness expire, and the shard then stopped | fixed |
 | [sql-16004](sql-16004-harmless-triggers-are-refused-through-a-pooler.md) | Some harmless triggers and routines are refused through a pooler | open |
 | [lang-11003](lang-11003-the-seals-header-had-no-upgrade-step.md) | The libraries' new header had no upgrade step | fixed |
@@ -1036,3 +1036,25 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [spec-27002](spec-27002-only-the-first-hosts-password-was-read.md) | With several hosts, only the first one's line of the password file was read | fixed |
 | [lead-28007](lead-28007-a-librarys-pool-on-a-copy-took-writes.md) | A library's pool on a stale copy took ordinary writes and denied commits | fixed |
 | [conn-36001](conn-36001-a-neighbours-read-only-flag-stops-reservations.md) | Through PgBouncer, a read-only flag that another client leaves stops reservations | open |
+| [user-25001](user-25001-a-restart-left-a-lost-key-free.md) | A lost key committed twice after the list, if an acceptor had restarted | fixed |
+| [record-23001](record-23001-a-complete-list-lacked-keys.md) | A complete list lacked the keys of a coordinator that had restarted | fixed |
+| [record-23005](record-23005-a-spilled-epoch-lost-its-keys.md) | An epoch that waited for an acceptor lost its commits' keys | fixed |
+| [lead-28008](lead-28008-a-failed-retry-was-called-aborted.md) | After a restore, a retry that failed early was called aborted | fixed |
+| [record-23002](record-23002-another-request-under-a-lost-key.md) | Another request under a lost key was told that it had committed | fixed |
+| [record-23003](record-23003-a-clocks-jump-freed-lost-keys.md) | A jump of a restored service's clock freed its lost keys | fixed |
+| [record-23004](record-23004-an-expired-key-was-called-lost.md) | After a restore, a key that had rightly expired was called lost | fixed |
+| [record-23006](record-23006-settling-freed-the-keys-of-a-store-with-no-list.md) | A store that keeps no list forgot its lost keys when it was settled | fixed |
+| [lead-28005](lead-28005-no-such-service-passed-for-no-copy.md) | After a restore, an acceptor's "no such service" passed for "no copy" | fixed |
+| [ops-22001](ops-22001-a-move-hid-a-restore.md) | A move to another cluster hid a restore | fixed |
+| [ops-22002](ops-22002-a-moved-backup-was-called-whole.md) | A backup that was moved in with `/backup` was called whole | fixed |
+| [ops-22003](ops-22003-key-passed-over-a-revoked-service.md) | `keelwright key` said "not committed" while the key's service was revoked | fixed |
+| [ops-22004](ops-22004-a-missing-receipt-was-listed.md) | `keelwright lost` listed commits that the store had | fixed |
+| [ops-22005](ops-22005-a-restore-by-0.1.0-left-no-note.md) | A store that 0.1.0 had restored "has not been restored" | fixed |
+| [ops-22006](ops-22006-key-denied-a-repair.md) | `keelwright key` said "not committed" of a repair that had committed | fixed |
+| [ops-22008](ops-22008-lost-missed-an-absent-acceptors-last-commits.md) | `keelwright lost` missed the last commits of an acceptor that was away | fixed |
+| [ops-22009](ops-22009-a-gap-was-dated-by-todays-retention.md) | `keelwright lost` named the wrong time as incomplete | fixed |
+| [ops-22010](ops-22010-lost-failed-during-an-add.md) | `keelwright lost` failed while an `add` waited for its machines | fixed |
+| [user-25003](user-25003-lost-was-slower-than-the-retention.md) | `keelwright lost` was slower than a busy service commits | fixed |
+| [user-25004](user-25004-settling-blocked-an-order-that-nobody-had.md) | Settling blocked for good an order that every service had lost | fixed |
+| [user-25008](user-25008-a-listed-part-was-called-expired.md) | A listed lost part was reported as `ErrExpired` | fixed |
+| [keys-34001](keys-34001-a-forced-commit-is-on-no-list.md) | A forced commit is on no list, and leaves no gap | open |

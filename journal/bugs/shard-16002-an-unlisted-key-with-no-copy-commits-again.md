@@ -1,6 +1,6 @@
 # shard-16002. A lost key with no copy in reach commits again until it is listed
 
-**Open.** It is a wrong answer. The guide to restoring warned of it, and the known issues did not count it.
+**Fixed.** It was a wrong answer. The guide to restoring warned of it, and the known issues did not count it.
 
 **How it shows.** A store that keeps a key is restored, and a client retries before `keelwright lost` has run. The retry commits under a new id, and a service that has lost nothing may apply the work twice. The test runs the first of these cases, and the others are from the guide.
 
@@ -10,8 +10,8 @@
 
 **Cause.** A restored store calls a key free with a doubt, and the client believes that if none of the try's services has a copy. Only the list of lost parts has every key, and an operator makes that.
 
-**The rule that would close it** is to call no key free until the store has been listed. It was rejected. A restored service would take no keyed work until an operator had run a command, which `3970b333` does not ask for, and a list cannot always be complete.
+**Fix.** A restored store calls no key free until it has been listed, or an operator has freed its keys. That rule had been rejected for `aeb32630`, since keyed work then waits for a command. [The rules for keys](../keys-after-a-restore.md) say why it was taken up.
 
-**Workaround.** Keep clients from retrying until `keelwright lost` has run.
+**Test.** `TestALostKeyCommitsOnceThoughItsCopyStaysBehindTheWork` and `TestALostKeyCommitsOnceAtANewOwnerWhileItsFormerOwnerHoldsItsKeys` (`verify/e2e/shards`), and `TestNoKeyIsFreeUntilTheListHasEveryLostOne` (`verify/e2e/restore`).
 
-**Test.** `TestALostKeyCommitsOnceThoughItsCopyStaysBehindTheWork` is marked. Its control moves no slot.
+**Cost.** New keys wait for `keelwright lost`.
