@@ -58,7 +58,7 @@ Only finding 12 gave two outcomes. No run applied a change twice, applied an abo
 15. **P4 was missed while syncs took up to 470 ms,** on a machine with a load average of over 250 (`two-bad-disks-5`, seed 2607939597 at a642f60). Two acceptors on empty disks took 8 and 10 s
     to serve, and locks were held for up to 8.9 s. In `next-bad-disk` (seed 2705233690) catching up took over 5 s, and in `replaced` (seed 1588852564) 813 transactions were refused as *busy* at 200 a second.
     Work in MariaDB was once open for 3.27 s. Since then a restart takes a third as many syncs, and 318caec keeps limits from falling so low. The simulator has since shown closings and recoveries outbidding each other on such disks, which is [fixed](closings-under-load.md#the-same-duel-on-slow-disks-and-the-rule-that-we-kept). *Partly fixed:* the audit has not been run on such disks again, and
-    [the known issues](../docs/known-issues.md) list very slow disks as a miss.
+    [the known issues](../README.md#known-issues) list very slow disks as a miss.
 16. **255 transactions were refused as *busy* with no fault or flood** (`sql-vandal`, seed 2176341970 at d3f71b9). Five scenarios shared eight cores, and commits took 0.9 s on average for several seconds.
     That is lasting overload, for which P3 allows refusals, but `stalls-cost-time` cannot tell it from a fault. The rule is unchanged. Later runs had 318caec, and three scenarios to a machine.
 17. **A call with a deadline of 2.6 ms was refused because a service was *unreachable*, though it was running** (`agent-rotation`, seed 810640922 at 0648242). One acceptor of three was dead, and
@@ -597,7 +597,7 @@ It has since been fixed. After that fix, at 4c2673fa, that seed passed in `joine
 | D9, L1 | Not checked by the audit. |
 | the others | No rule was broken. |
 
-No scenario has the triggers of most of [the known issues](../docs/known-issues.md), so those stay broken, whatever passed here.
+No scenario has the triggers of most of [the known issues](../README.md#known-issues), so those stay broken, whatever passed here.
 
 ### The whole audit at fa0fb13f
 

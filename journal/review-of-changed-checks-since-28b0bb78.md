@@ -154,4 +154,4 @@ A limit needs an argument that no design could do better, and whatever part of i
 - **A routine that is declared not to be volatile is a fair assumption.** If it makes a setting, its declaration is false, and PostgreSQL itself may then fold or skip the call. But the store believes that of every language other than SQL and PL/pgSQL,
   and the guarantees name only C.
 
-The first two are now among [the known issues](../docs/known-issues.md), and the guarantees name those other languages.
+The first two are now among [the known issues](../README.md#known-issues), and the guarantees name those other languages.

@@ -1,6 +1,6 @@
 # What 0.2.0 set out to do, and misses
 
-[The results](../docs/results.md) have each target for speed with its figure, and [the known issues](../docs/known-issues.md) each open bug. This page has the other aims that were missed, and the best lead for each.
+[The results](../docs/results.md) have each target for speed with its figure, and [the known issues](../README.md#known-issues) each open bug. This page has the other aims that were missed, and the best lead for each.
 
 | aim | what is missed | the best lead |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 // then runs in a process of its own, and is reported as skipped with the bug's id. A control belongs
 // outside the marked part, so that it still has to pass.
 //
-// To see the failure itself, set KEELWRIGHT_SHOW_BUGS=1. docs/known-issues.md lists the open bugs, and
+// To see the failure itself, set KEELWRIGHT_SHOW_BUGS=1. The README lists the open bugs, and
 // journal/bugs has a file for each.
 package knownbug
 

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug found since `df0bf7a`: how it showed, its cause, the fix, its test and what the fix cost.
-The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bugs](../earlier-bugs.md) are in one table. [One page](finds-by-class.md) counts the finds by class.
+The open ones are in [the known issues](../../README.md#known-issues). [Earlier bugs](../earlier-bugs.md) are in one table. [One page](finds-by-class.md) counts the finds by class.
 
 | id | what went wrong | state |
 | --- | --- | --- |
@@ -12,8 +12,8 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-5](core-5-an-acceptor-resumed-from-a-snapshot.md) | One acceptor resumed from a snapshot of its memory changed an outcome | fixed |
 | [core-6](core-6-retiring-a-group-changed-an-outcome.md) | Retiring a group that had lost two disks changed an outcome | fixed |
 | [core-7](core-7-an-abort-in-a-series-that-a-member-did-not-know.md) | Two lost disks contradicted an abort in a series that the third member did not know | fixed |
-| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | a limit |
-| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | a limit |
+| [core-8](core-8-more-than-f-old-disks.md) | More than F silently old disks split a transaction, or make a lookup wrong | open |
+| [core-9](core-9-a-replaced-machine-changes-an-abort.md) | A replaced machine that returns changes an abort | open |
 | [core-10](core-10-a-group-begun-on-empty-volumes.md) | A group begun on empty volumes never trusted its disks | fixed |
 | [core-11](core-11-a-former-successor-missed-lists.md) | A former successor missed lists for ever | fixed |
 | [core-12](core-12-one-clock-shortened-the-retention.md) | One acceptor's clock shortened the retention for all | fixed |
@@ -24,7 +24,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-17](core-17-a-handler-that-outlasts-the-retention.md) | A handler that outlasted the retention could leave a part for an operator | fixed |
 | [core-18](core-18-a-taken-name-outlasts-the-revocation.md) | A name that a thief had taken stayed taken after the revocation | fixed |
 | [core-19](core-19-a-successor-said-expired-of-a-lost-epoch.md) | A successor said *expired* of an epoch that was lost | fixed |
-| [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | a limit |
+| [core-20](core-20-a-second-founding-leaves-locks.md) | A series from a second founding can keep its locks after one more lost disk | open |
 | [core-25](core-25-a-false-dispute-opens-force.md) | A false dispute let `force` overrule a saved abort | fixed |
 | [core-26](core-26-a-witness-in-reach-is-not-heard.md) | A service that applied a lost commit was in reach, and was not heard | fixed |
 | [core-40](core-40-an-old-data-directory-was-changed.md) | An acceptor changed the data directory that it refused | fixed |
@@ -48,7 +48,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-80](core-80-a-flood-opened-force-after-the-retention.md) | An abort that was told after a flood could be forced to commit after the retention | fixed |
 | [core-81](core-81-a-restarted-member-vouched.md) | A restarted acceptor kept a resumed one's later epochs from being recovered | fixed |
 | [core-82](core-82-ended-disputes-filled-memory.md) | A service could fill an acceptor's memory with disputes that it ended itself | fixed |
-| [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | a limit |
+| [core-83](core-83-a-false-dispute-keeps-locks.md) | A lying service can keep locks although all the acceptors can talk | open |
 | [core-84](core-84-a-newcomer-ousted-a-crowded-service.md) | A newcomer put the replicas of a crowded credential out of work | fixed |
 | [part-1](part-1-two-stores-under-one-name.md) | Two stores that served one name applied a part twice, confirmed it falsely, and changed a told outcome | fixed |
 | [part-2](part-2-the-tutorial-denies-a-booked-order.md) | The tutorial's client said "not booked" of an order that was booked | fixed |
@@ -71,7 +71,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [part-34](part-34-a-fork-hidden-by-stalled-replicas.md) | Replicas that could not read their store hid a fork between two others | fixed |
 | [part-42](part-42-a-change-of-stores-expired-keys.md) | After a change of stores, idempotency keys expired within minutes | fixed |
 | [part-43](part-43-a-slow-outcome-is-late.md) | In the reservation store, an outcome that takes seconds keeps its locks for far longer | open |
-| [part-44](part-44-a-starved-server-is-late.md) | The reservation store keeps locks for over five seconds if its server is suddenly starved | a limit |
+| [part-44](part-44-a-starved-server-is-late.md) | The reservation store keeps locks for over five seconds if its server is suddenly starved | open |
 | [part-55](part-55-a-late-batch-was-cancelled.md) | A test's late batch was cancelled before it met the fence | fixed |
 | [part-60](part-60-the-last-turn-borrowed-a-goroutine.md) | A service's last turn could give its jobs to a goroutine that had left | fixed |
 | [part-61](part-61-an-update-outlived-an-abort.md) | The embedded store's `Update` committed at once inside a transaction | fixed |
@@ -430,7 +430,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [time-6](time-6-an-abort-waited-for-a-stalled-disk.md) | An aborted part kept its locks while its service's disk was stalled | fixed |
 | [time-7](time-7-old-transactions-waited-for-the-archive.md) | Old transactions that were submitted again waited ten seconds | fixed |
 | [time-8](time-8-catching-up-on-slow-disks.md) | Catching up on slow disks took over five seconds | fixed |
-| [time-9](time-9-a-restart-on-very-slow-disks.md) | A restart on very slow disks holds locks for over five seconds | a limit |
+| [time-9](time-9-a-restart-on-very-slow-disks.md) | A restart on very slow disks holds locks for over five seconds | open |
 | [time-10](time-10-dead-handshakes-shut-their-host-out.md) | Handshakes left by dead processes shut their host out | fixed |
 | [time-11](time-11-slow-dials-among-silent-acceptors.md) | A restarted service dialled slowly while dozens of acceptors were silent | fixed |
 | [time-12](time-12-lease-too-long.md) | Unprepared work held its locks for over three seconds | fixed |
@@ -439,7 +439,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [time-15](time-15-a-slow-service-was-aborted-after-an-outage.md) | A slow service's transactions were aborted for seconds after an outage | fixed |
 | [time-16](time-16-a-slow-service-never-committed-on-long-links.md) | A slow service never committed on long links | fixed |
 | [time-17](time-17-a-live-coordinator-was-taken-for-dead.md) | On slow disks, a live coordinator's transactions were aborted as abandoned | open |
-| [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | a limit |
+| [time-18](time-18-a-failover-on-very-long-links.md) | On very long links, an abort with a failover takes over five seconds | open |
 | [time-19](time-19-a-call-whose-context-ends-at-once.md) | A call whose context ends within 200 ms can be refused with a majority up | fixed |
 | [time-20](time-20-the-lab-lost-a-lifes-syncs.md) | The lab lost the count of a dead machine's syncs | fixed |
 | [time-22](time-22-sent-back-for-ever.md) | A saved transaction could be sent back until after five seconds | fixed |
@@ -511,7 +511,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [check-22](check-22-maintenance-of-two-tables-takes-every-connection.md) | In PostgreSQL, maintenance of two of the store's tables can keep a dead replica's parts held | open |
 | [check-30](check-30-maintenance-that-begins-during-a-review.md) | Maintenance that began during a review kept a dead replica's parts held for ten seconds | fixed |
 | [check-31](check-31-one-failure-of-a-keys-store.md) | A passing failure of a key's store made a repeat *unknown* | fixed |
-| [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | a limit |
+| [check-51](check-51-a-slow-server-costs-transactions.md) | A MariaDB server that is short of CPU has transactions refused as busy | open |
 | [check-50](check-50-a-lease-ends-late-on-a-starved-server.md) | A lease ends late on a database server that is short of CPU | open |
 | [check-52](check-52-idle-connections-filled-a-server.md) | Two idle replicas kept every connection of a MariaDB server | fixed |
 | [check-53](check-53-the-identity-waited-for-maintenance.md) | In MariaDB, a dead replica's locks outlasted five seconds while the store's tables were optimized | fixed |
@@ -557,7 +557,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [loose-19](loose-19-a-test-was-fitted-to-the-board.md) | A test of the boards was changed to fit the code | fixed |
 | [open-1](open-1-one-group-admitted-a-store.md) | One group admitted a store for all | fixed |
 | [open-2](open-2-old-marks-displaced-the-latest.md) | A returning acceptor's old marks displaced the latest | fixed |
-| [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | fixed, but for a limit |
+| [open-8](open-8-tables-went-back-between-marks.md) | Tables that went back by less than a second were never noticed | partly open |
 | [open-13](open-13-a-lost-part-that-one-acceptor-knows.md) | A store works without a lost part that only an absent acceptor knows | open |
 | [open-14](open-14-a-late-repeat-and-a-plain-store.md) | A late repeat gets an error from a store that keeps no results | open |
 | [open-15](open-15-an-upgrade-misses-an-old-replica.md) | `upgrade-store` cannot tell that an old replica still runs | fixed |
@@ -795,7 +795,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-3109](lang-3109-a-call-that-was-never-sent.md) | A Python call that was cancelled before it was sent ended its transaction's retries | fixed |
 | [lang-3110](lang-3110-a-known-commit-was-withheld.md) | A repeat of a committed key got *unknown* if a check before the handler answered 409 | fixed |
 | [lang-3111](lang-3111-a-drained-stream-met-a-codec.md) | Draining a gRPC stream crashed a caller that has its own codec | fixed |
-| [open-9](open-9-old-disks-in-quick-succession.md) | More than F disks can go back before the group has caught up | a limit |
+| [open-9](open-9-old-disks-in-quick-succession.md) | More than F disks can go back before the group has caught up | open |
 | [ops-3002](ops-3002-an-old-repair-left-no-record.md) | A repair deleted the only copy of slots that an earlier release had emptied | fixed |
 | [ops-3003](ops-3003-a-refused-move-left-its-copy.md) | A move that was refused left its copy, and no pause could begin | fixed |
 | [ops-3004](ops-3004-a-shard-kept-locking-its-table.md) | A PostgreSQL shard that lacked `TRIGGER` locked its table every two seconds | fixed |
@@ -824,7 +824,7 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [core-4101](core-4101-a-path-blocked-towards-the-dialer.md) | If only an acceptor's large packets were lost, nobody moved to TCP | fixed |
 | [lang-4003](lang-4003-a-relay-took-another-services-events.md) | In a shared database, one service's relay took another's events | fixed |
 | [lang-4004](lang-4004-a-key-outside-a-transaction.md) | Outside a transaction, a call with a key went to the first shard | fixed |
-| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | fixed, but for a limit |
+| [lang-4005](lang-4005-a-new-shard-took-others-rows.md) | A new SQL shard took other shards' rows until it was admitted | partly open |
 | [lang-4006](lang-4006-an-ignored-refusal-at-a-shard.md) | A function that ignored a shard's refusal of its direct write committed the rest | fixed |
 | [ops-4001](ops-4001-a-move-dropped-an-heirs-columns.md) | A move dropped the columns of a table that inherits from a sharded one | fixed |
 | [ops-4002](ops-4002-a-repeated-move-hid-a-loss.md) | After a move was made again, a repair hid a restored target's loss | fixed |
@@ -914,13 +914,13 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-9005](lang-9005-a-handler-under-a-shards-name.md) | A library could serve under a shard's name, and every payload then failed | fixed |
 | [adopt-3](adopt-3-a-deployment-failed-second-calls.md) | A graceful deployment failed transactions that call a service twice | fixed |
 | [adopt-4](adopt-4-status-passed-an-agent-with-no-application.md) | `keelwright status NAME` passed a service whose agent had no application | fixed |
-| [adopt-5](adopt-5-a-decline-was-shown-as-a-fault.md) | A joined handler's decline was shown as a fault | fixed |
+| [adopt-5](adopt-5-a-decline-was-shown-as-a-fault.md) | A joined handler's decline was shown as a fault | partly open |
 | [adopt-6](adopt-6-tables-from-a-dump-did-not-open.md) | Tables from a dump of the schema did not open | fixed |
 | [adopt-7](adopt-7-mysql-crashes-if-it-detaches-votes.md) | With the guide's grants, joined overload crashed MySQL 8.4 | fixed |
 | [core-6001](core-6001-a-zone-lost-its-last-writes.md) | One power cut in a zone turned told commits into aborts | fixed |
 | [check-7101](check-7101-five-answers-presumed-by-luck.md) | After three of six restarted, an epoch's aborts were presumed by luck | fixed |
 | [grow-2](grow-2-a-slow-service-fails-other-work.md) | With keys or in steps, a slow service failed bookings that did not need it | open in part, for steps |
-| [report-9](report-9-wide-rows-moved-in-quadratic-time.md) | A slot of wide rows moved in quadratic time | fixed |
+| [report-9](report-9-wide-rows-moved-in-quadratic-time.md) | A slot of wide rows moved in quadratic time | partly open |
 | [grow-3](grow-3-one-database-fails-every-service.md) | With one of three acceptors away, one database's outage failed most bookings of every service | fixed |
 | [grow-4](grow-4-memory-grows-while-a-database-is-down.md) | While its database was down, a service's memory grew with every booking that it was sent | fixed |
 | [guard-6001](guard-6001-the-agent-called-an-open-socket.md) | The agent called a service's socket that anybody could write to | fixed |
@@ -928,11 +928,11 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [lang-6002](lang-6002-a-librarys-ticket-covered-no-body.md) | A library's ticket did not cover its body | fixed |
 | [lang-6003](lang-6003-an-update-was-taken-for-a-counter.md) | Hibernate's ordinary updates were taken for a counter of ids | fixed |
 | [report-1](report-1-the-pool-read-the-old-primary.md) | After a MySQL or MariaDB switchover, the pool denied confirmed writes | fixed |
-| [report-2](report-2-the-binary-log-has-aborted-parts.md) | Readers of MariaDB's and MySQL's binary log see aborted parts | a limit |
+| [report-2](report-2-the-binary-log-has-aborted-parts.md) | Readers of MariaDB's and MySQL's binary log see aborted parts | open |
 | [report-3](report-3-a-new-password-left-a-part-locked.md) | After a change of the password, a committed part kept its locks | fixed |
 | [report-4](report-4-an-upgraded-server-left-a-part-locked.md) | After an upgrade of its server, a service could not finish its parts | fixed |
 | [report-7](report-7-the-relay-slowed-beside-an-old-snapshot.md) | Beside an old snapshot, the relay slowed with every event | fixed |
-| [report-8](report-8-stuck-events-delayed-the-others.md) | A backlog of stuck events delayed every other topic | fixed |
+| [report-8](report-8-stuck-events-delayed-the-others.md) | A backlog of stuck events delayed every other topic | partly open |
 | [report-5](report-5-an-idle-service-kept-its-database-busy.md) | An idle service kept its database busy | open |
 | [review-1](review-1-a-broker-dropped-an-acknowledged-event.md) | A broker dropped an event that it had acknowledged | fixed |
 | [review-2](review-2-a-standby-on-an-old-timeline.md) | A standby on an old timeline passed for a copy | fixed |
@@ -944,10 +944,10 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [guard-6003](guard-6003-a-command-kept-a-revoked-layout-for-a-round.md) | A command kept a revoked acceptor's layout for one more round | fixed |
 | [check-7001](check-7001-the-services-stood-in-below-a-forgotten-closing.md) | After earlier restarts, a zone's lost writes split a transaction | fixed |
 | [check-7002](check-7002-one-request-runs-anothers-work.md) | Code that requests share runs one's work in another's transaction | a limit |
-| [check-7003](check-7003-an-unread-routines-local-setting.md) | The local setting of a routine that cannot be read lasts until the vote | a limit |
+| [check-7003](check-7003-an-unread-routines-local-setting.md) | The local setting of a routine that cannot be read lasts until the vote | open |
 | [core-7001](core-7001-a-rotation-revived-an-overlapping-credential.md) | A rotation revived a credential whose names had been changed | fixed |
 | [core-7003](core-7003-a-new-shard-did-not-say-what-it-waited-for.md) | A new shard did not tell the mover what it waited for | fixed |
-| [core-7002](core-7002-two-lost-writes-leave-no-room-for-another-disk.md) | Two disks that lose their last writes leave no room for another bad one | a limit |
+| [core-7002](core-7002-two-lost-writes-leave-no-room-for-another-disk.md) | Two disks that lose their last writes leave no room for another bad one | open |
 | [core-7004](core-7004-a-pause-failed-in-an-acceptors-upgrade.md) | A pause failed once while an acceptor was upgraded inside it | open |
 | [case-7001](case-7001-java-garbled-a-files-name.md) | In Java, a joined upload's file name was garbled | fixed |
 | [case-7002](case-7002-a-stranger-was-told-to-doubt-a-commit.md) | A client of another name was told to doubt a commit | fixed |
@@ -968,11 +968,11 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [mix-107](mix-107-an-empty-name-settled-every-service.md) | An empty name had `keelwright lost` settle every service | fixed |
 | [mix-108](mix-108-a-lost-key-that-no-acceptor-knows.md) | A retry and a repair both apply, if no acceptor knew the lost key | fixed |
 | [mix-109](mix-109-a-list-after-all-disks-were-lost.md) | After a group lost all its disks, a list was called complete | fixed |
-| [adopt-2](adopt-2-a-lost-disk-could-not-return-at-its-address.md) | An acceptor that lost its profile with its disk could not return at its address | fixed |
+| [adopt-2](adopt-2-a-lost-disk-could-not-return-at-its-address.md) | An acceptor that lost its profile with its disk could not return at its address | partly open |
 | [time-8101](time-8101-saved-transactions-came-in-waves.md) | Under overload, saved transactions came in ever larger waves | fixed |
-| [time-8102](time-8102-lookups-that-were-put-off-went-at-once.md) | Lookups that had been put off all went at once | fixed |
-| [time-13001](time-13001-a-short-stall-had-begin-refuse.md) | After a short stall, `Begin` refused at once | fixed |
-| [time-13002](time-13002-a-lost-question-made-a-mistyped-lookup-late.md) | A lookup for a service that does not exist was late after an acceptor's restart | fixed |
+| [time-8102](time-8102-lookups-that-were-put-off-went-at-once.md) | Lookups that had been put off all went at once | partly open |
+| [time-13001](time-13001-a-short-stall-had-begin-refuse.md) | After a short stall, `Begin` refused at once | partly open |
+| [time-13002](time-13002-a-lost-question-made-a-mistyped-lookup-late.md) | A lookup for a service that does not exist was late after an acceptor's restart | partly open |
 | [record-13003](record-13003-an-epoch-did-not-catch-up-in-time.md) | An epoch had not caught up five seconds after two old disks came back | open |
 | [core-8201](core-8201-a-prepare-that-outlasts-the-retention.md) | A prepare that is delayed for longer than the retention can need an operator | open |
 | [sql-9001](sql-9001-a-relay-behind-a-pooler-missed-its-standby.md) | A relay behind a pooler could not reach the synchronous standby | fixed |
@@ -1058,3 +1058,40 @@ The open ones are in [the known issues](../../docs/known-issues.md). [Earlier bu
 | [user-25004](user-25004-settling-blocked-an-order-that-nobody-had.md) | Settling blocked for good an order that every service had lost | fixed |
 | [user-25008](user-25008-a-listed-part-was-called-expired.md) | A listed lost part was reported as `ErrExpired` | fixed |
 | [keys-34001](keys-34001-a-forced-commit-is-on-no-list.md) | A forced commit is on no list, and leaves no gap | open |
+| [record-30005](record-30005-a-repaired-runs-repeat-lacks-values.md) | After a repair, a repeat of a keyed `Run` succeeds without its other services' values | open |
+| [record-30001](record-30001-one-acceptor-let-an-absent-services-outcome-expire.md) | One acceptor that has never met a service lets its outcome expire | open |
+| [record-30002](record-30002-two-noticed-disks-of-four-keep-locks.md) | Two disks of four that lose their last writes keep locks, with every process up | open |
+| [record-30003](record-30003-a-database-that-is-down-is-called-failed.md) | A service whose database has long been down is reported as *failed* | open |
+| [record-30004](record-30004-catching-up-is-late-on-long-links.md) | On long links, a group is late to catch up after a blackout | open |
+| [spec-27001](spec-27001-a-balancer-by-connections-fails-a-release.md) | Behind a balancer that works by connections, replacing a replica fails transactions | open |
+| [report-6](report-6-another-databases-table-makes-votes-wait.md) | A table that is made in another database makes every transaction wait for the whole catalog | open |
+| [console-29001](console-29001-late-commits-are-counted-as-failed.md) | The console counts a late commit as failed too | open |
+| [console-29002](console-29002-a-handler-that-always-fails-is-healthy.md) | The console calls a service healthy though its handler always fails | open |
+| [console-29003](console-29003-a-third-of-calls-fail-with-no-warning.md) | The console gives no warning of a handler that fails a third of its calls | open |
+| [console-29004](console-29004-a-key-is-denied-while-an-acceptor-is-silent.md) | The console denies a recent key while the acceptor that knows it is silent | open |
+| [console-29005](console-29005-the-rate-dips-when-a-coordinator-dies.md) | The console's rate of commits dips when a coordinator dies | open |
+| [console-29006](console-29006-a-service-is-blamed-for-a-lost-majority.md) | The console blames a healthy service for a lost majority | open |
+| [console-29007](console-29007-stale-figures-are-not-called-stale.md) | A page of a console that has stopped does not say that its figures are stale | open |
+| [console-29008](console-29008-smaller-faults.md) | The console has seven smaller faults | open |
+| [old-5](old-5-a-repeated-post-looks-unsent.md) | A call that ran looks unsent if its HTTP client repeats it | open |
+| [old-6](old-6-a-new-machine-trusts-a-revoked-acceptor.md) | A service or client on a new machine trusts a revoked acceptor | open |
+| [old-8](old-8-the-relay-trusts-an-unchecked-standby.md) | The relay can publish an event that a failover loses, or events out of order | open |
+| [old-9](old-9-calls-that-the-libraries-cannot-see.md) | A call that timed out in Java still counts, and a mounted transport in Python goes round the transaction | open |
+| [old-11](old-11-old-programs-that-nothing-refuses.md) | Nothing refuses some programs of earlier builds, and an earlier repair can have hidden a lost move | open |
+| [old-12](old-12-mariadbs-binary-log-replays-a-commit-twice.md) | A replay of MariaDB's binary log can apply a commit twice | open |
+| [old-14](old-14-a-java-call-with-expect-hung.md) | A joined call from Java with `Expect: 100-continue` hung once | open |
+| [old-16](old-16-two-credentials-and-overlapping-names.md) | Two credentials can have honest work refused, and an earlier one can stop a store | open |
+| [old-17](old-17-a-ticket-covers-no-grpc-message.md) | A ticket covers no gRPC message, and a result of 0.1.0 has no owner | open |
+| [old-18](old-18-calls-wait-after-every-disk-is-lost.md) | After every acceptor's disk is lost, a few calls wait until their contexts end | open |
+| [old-19](old-19-a-crowd-on-sockets-is-late.md) | The audit's crowds have late answers | open |
+| [old-20](old-20-the-libraries-scenarios-are-late.md) | The audit's scenarios of the libraries failed on time | open |
+| [old-21](old-21-late-answers-beside-an-old-disks-backlog.md) | Answers were late beside an old disk's backlog | open |
+| [old-22](old-22-a-running-service-was-called-unreachable.md) | A running service was called unreachable, and a series outlived a restart | open |
+| [old-23](old-23-a-joined-grpc-call-was-called-escaped.md) | A gRPC call was reported as escaped though every server had Keelwright | open |
+| [old-24](old-24-audit-runs-that-missed-their-times.md) | Runs of the audit missed their times on crowded cores | open |
+| [old-25](old-25-an-acceptor-uses-more-memory-than-the-guide-says.md) | An acceptor uses more memory than the guide says | open |
+| [old-26](old-26-postgresql-refuses-most-of-the-full-rate.md) | With PostgreSQL, most of the full rate is refused before any fault | open |
+| [old-27](old-27-bursts-of-refusals-with-no-fault.md) | Calls are refused in bursts with no fault, and two waits have grown | open |
+| [old-29](old-29-bystanders-of-a-slow-service-failed.md) | Over 1% of a slow service's bystanders failed | open |
+| [old-30](old-30-one-acceptor-coordinates-a-crowd.md) | With hundreds of busy processes, one acceptor coordinates everything | open |
+| [old-31](old-31-a-sudden-load-multiplies-the-packets.md) | With thousands of SQL replicas, a sudden load multiplies the packets | open |

@@ -1,6 +1,6 @@
 # adopt-2. An acceptor that lost its profile with its disk could not return at its address
 
-**Fixed.** Found by following the guides.
+**Partly open,** as its end says, and no marked test shows that part yet. Found by following the guides.
 
 **How it showed.** The guide has each acceptor's folder moved to its machine, so a lost disk takes the only copy of the profile. `rejoin` needed that file, `issue` made none, and `replace` refused the old address and advised `rejoin`.
 An acceptor that had kept its profile was refused by `rejoin` after any other's replacement.

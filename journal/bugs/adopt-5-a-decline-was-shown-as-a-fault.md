@@ -1,6 +1,6 @@
 # adopt-5. A joined handler's decline was shown as a fault
 
-**Fixed.**
+**Partly open,** as its end says, and no marked test shows that part yet.
 
 **How it showed.** A handler declined with "sold out", and its caller turned the 409 into an error of its own. `keelwright why` said only "failed", and the try counted towards `KeelwrightTriesFailing`.
 

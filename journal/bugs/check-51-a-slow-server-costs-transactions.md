@@ -1,6 +1,6 @@
 # check-51. A MariaDB server that is short of CPU has transactions refused as busy
 
-**A limit:** L2 and L4 assume that the database keeps up. A refusal is true, nothing is applied, and no lock waits.
+**Open.** L2 and L4 assume that the database keeps up. A refusal is true, nothing is applied, and no lock waits.
 
 **How it showed.** In `mariadb-failover` at ff65a7bc (seed 2656546951), 33 times, before the failover. The server's threads were queueing for a processor, and about 50 of 200 transactions a second committed.
 
@@ -15,3 +15,5 @@ That seed was since run once, alone, at e1cd6f65, and passed. One run on a quiet
 A queued part keeps its transaction's locks in the other services, so a longer queue trades a true refusal for locks that are held late. A cheaper part would only move the point at which the server falls behind.
 
 **Test.** `TestWhatAStarvedServerRefusesIsNotAppliedAndServiceResumes` (`store/mysql`) starves the server for four seconds. It took the place of one that demanded no refusals.
+
+No marked test shows the refusals yet.

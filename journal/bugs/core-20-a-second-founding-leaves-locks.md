@@ -1,6 +1,6 @@
 # core-20. A series from a second founding can keep its locks after one more lost disk
 
-**A limit,** and a known issue. `TestAnOperatorCanReleaseLocksInASeriesFromASecondFounding` shows how the wait ends. It is a miss against P4, as the simulator checks it. No outcome changes.
+**Open.** No fix is known. `TestAnOperatorCanReleaseLocksInASeriesFromASecondFounding` shows how the wait ends. It is a miss against P4, as the simulator checks it. No outcome changes.
 
 **How it showed.** At `2e41a96` the seeds 15203206, 15204288 and 1015200142 kept a lock, about one seed in 2,500. In each, two disks of three were wiped again and again.
 

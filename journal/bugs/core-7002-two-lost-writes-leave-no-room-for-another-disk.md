@@ -1,6 +1,6 @@
 # core-7002. Two disks that lose their last writes leave no room for another bad one
 
-**A limit,** which the table of sizes had overstated. It is a case of [core-8](core-8-more-than-f-old-disks.md), and `3970b333` survives neither history.
+**Open,** since a fix is left to try: the emptied disk need not be counted. It had been called a limit, which the table of sizes had overstated. It is a case of [core-8](core-8-more-than-f-old-disks.md), and `3970b333` survives neither history.
 
 **How it showed.** The table gave an even group two disks that lose their last writes, and said that an empty disk is not one of those.
 

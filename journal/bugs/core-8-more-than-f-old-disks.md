@@ -1,6 +1,6 @@
 # core-8. More than F silently old disks split a transaction, or make a lookup wrong
 
-**A limit.** Verdict of a second reading (model-labelled): confirmed for the acceptors alone, and a trade-off for an outcome that only a client has. The design that keeps one has lookups wait for a service, which even groups promise that they do not.
+**Open,** since a fix is left to try: an abort could be told only once a service has it. It had been called a limit. Verdict of a second reading (model-labelled): confirmed for the acceptors alone, and a trade-off for an outcome that only a client has. The design that keeps one has lookups wait for a service, which even groups promise that they do not.
 Its test is `TestACommitThatOnlyItsClientKnowsOutlastsEveryDisksLastWrites`, and for even groups `TestALostZoneKeepsAnAbortThatOnlyItsClientKnows` (`internal/protocol`). Both are expected to fail.
 
 If every acceptor's disk loses its last writes, an outcome that no service has saved can still change. That is beyond F bad disks, but a fix exists in the model. [Silence is not an abort](../silence-is-not-an-abort.md#the-limit-an-outcome-that-no-disk-has) has it, and the rule that closed the rest. [To refuse instead](../silence-is-not-an-abort.md#an-attempt-to-refuse-instead) was built, and breaks P4 with whole disks. What follows is the history before that.

@@ -1,6 +1,6 @@
 # core-83. A lying service can keep locks although all the acceptors can talk
 
-**A limit,** and a known issue. `TestAFalseDisputeKeepsLocksOnlyUntilAnOperatorEndsIt` shows how the wait ends.
+**Open.** No fix is known. `TestAFalseDisputeKeepsLocksOnlyUntilAnOperatorEndsIt` shows how the wait ends.
 
 **How it showed.** Seed 713010188 of `TestRandomSchedules` with a lying service, at 64544dc. Every disk was whole, and a majority had restarted. The liar said that it had applied its part of a presumed abort.
 The other services kept their locks after the lies had stopped. The threat model said that such a wait ends when all the acceptors can talk. No answer was wrong.

@@ -1,6 +1,6 @@
 # core-9. A replaced machine that returns changes an abort
 
-**A limit.** Verdict of a second reading (model-labelled): confirmed for one history, and a trade-off for two. Their fence would keep `replace` from ending while any service is down.
+**Open,** since a fix is left to try: `replace` could wait for every service, which closes two of the three histories. It had been called a limit. Verdict of a second reading (model-labelled): confirmed for one history, and a trade-off for two. Their fence would keep `replace` from ending while any service is down.
 Its test is `TestAReplacedMachineAndTwoBadDisksAreBeyondTheLimit`, with `TestAResumedAcceptorGathersNoStrayCommit` (`internal/protocol`).
 
 In odd groups, what remains takes more than F bad disks. One of its three histories is beyond every design, and the other two are a trade-off. [The argument](../a-replaced-machine-is-a-bad-disk.md) has the tests that now show the limit, and [an attempt that failed](../a-replaced-machine-is-a-bad-disk.md#an-attempt-to-keep-the-group-from-aborting). [A later one](../a-replaced-machine-is-a-bad-disk.md#doubt-a-member-that-has-been-away) is kept, and mends the story of the snapshot unless the two act before they meet again. [Even groups](../even-groups.md) do not have it. What follows is the history before that.

@@ -31,26 +31,26 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 466 | 3 | 16 | 1 | 486 |
-| security | 57 | 4 | 2 | 0 | 63 |
-| stop | 124 | 29 | 1 | 0 | 154 |
-| late | 44 | 27 | 3 | 0 | 74 |
-| failure | 127 | 28 | 1 | 3 | 159 |
-| report | 31 | 1 | 0 | 0 | 32 |
-| cost | 11 | 3 | 0 | 0 | 14 |
+| wrong | 478 | 18 | 8 | 1 | 505 |
+| security | 57 | 8 | 1 | 0 | 66 |
+| stop | 132 | 36 | 0 | 0 | 168 |
+| late | 44 | 37 | 0 | 0 | 81 |
+| failure | 126 | 37 | 0 | 3 | 166 |
+| report | 32 | 11 | 0 | 0 | 43 |
+| cost | 11 | 7 | 0 | 0 | 18 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 881 | 95 | 23 | 4 | 1003 |
+| total | 901 | 154 | 9 | 4 | 1068 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 29 | 1 | 5 | 0 | 35 | 18 |
-| security | 8 | 1 | 0 | 0 | 9 | 4 |
-| stop | 14 | 5 | 0 | 0 | 19 | 9 |
-| late | 4 | 4 | 0 | 0 | 8 | 1 |
-| failure | 14 | 5 | 0 | 0 | 19 | 11 |
-| report | 8 | 0 | 0 | 0 | 8 | 4 |
-| cost | 4 | 2 | 0 | 0 | 6 | 0 |
+| wrong | 41 | 11 | 2 | 0 | 54 | 24 |
+| security | 8 | 4 | 0 | 0 | 12 | 4 |
+| stop | 22 | 11 | 0 | 0 | 33 | 15 |
+| late | 4 | 11 | 0 | 0 | 15 | 2 |
+| failure | 13 | 13 | 0 | 0 | 26 | 11 |
+| report | 9 | 10 | 0 | 0 | 19 | 5 |
+| cost | 4 | 6 | 0 | 0 | 10 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 81 | 18 | 5 | 0 | 104 | 47 |
+| total | 101 | 66 | 2 | 0 | 169 | 61 |

@@ -1,6 +1,6 @@
 # lang-4005. A new SQL shard took other shards' rows until it was admitted
 
-**A limit, and otherwise refused.** Verdict of a second reading (model-labelled): confirmed for a database that has never been a shard. The two seconds before a later table's guard are not covered by that argument, and are a known issue.
+**Partly open,** since an event trigger that guards a new table in PostgreSQL is left to try. That part had been called a limit. Verdict of a second reading (model-labelled): confirmed for a database that has never been a shard. The two seconds before a later table's guard are not covered by that argument, and are a known issue.
 Its test is `TestANewShardStartsOnlyOnEmptyTables` (`verify/e2e/shards`).
 
 No write passes from the shard's first start on, and one from before stops that start. The outside search of the clients and connectors found it.

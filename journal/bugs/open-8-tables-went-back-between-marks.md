@@ -1,6 +1,6 @@
 # open-8. Tables that went back by less than a second were never noticed
 
-**A limit, and otherwise fixed.** Verdict of a second reading (model-labelled): confirmed with several groups, and a trade-off with one, where the fix that was built broke P4 on long links.
+**Partly open,** since a cheaper form of the fix for one group is left to try. That part had been called a limit. Verdict of a second reading (model-labelled): confirmed with several groups, and a trade-off with one, where the fix that was built broke P4 on long links.
 Its test is `TestNoVoteFollowsTheLossOfACommitUnderARunningProcess` (`internal/protocol`).
 
 [Rewriting a SQL store's tables counts as a failover](#rewriting-counts-as-a-failover), so no vote follows it. A loss that shows no such sign is found too, but the service works for up to a second first, or two if the replica that made the commit is frozen.

@@ -1,6 +1,6 @@
 # open-9. More than F disks can go back before the group has caught up
 
-**A limit.** Verdict of a second reading (model-labelled): confirmed. Those who can talk are in the same state in two histories, and one of those demands an abort.
+**Open,** since a fix is left to try: the services in reach could be asked before each abort, which would narrow it. It had been called a limit. Verdict of a second reading (model-labelled): confirmed. Those who can talk are in the same state in two histories, and one of those demands an abort.
 Its test is `TestMostAcceptorsResumedFromSnapshotsCannotChangeAnOutcome` (`internal/protocol`).
 
 After restarts, what is left of it is [core-8](core-8-more-than-f-old-disks.md). For snapshots of memory no fix is possible, as shown below. The audit [found it](../audit-findings.md#findings).

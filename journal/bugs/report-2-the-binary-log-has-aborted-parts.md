@@ -1,6 +1,6 @@
 # report-2. Readers of MariaDB's and MySQL's binary log see aborted parts
 
-**A limit.** Verdict of a second reading (model-labelled): confirmed. A vote must be in the log, and the server does not say what its readers do with it.
+**Open,** since a fix is left to try: `Open` could refuse a reader that it now only warns of. It had been called a limit. Verdict of a second reading (model-labelled): confirmed. A vote must be in the log, and the server does not say what its readers do with it.
 Its test is `TestAnAbortedPartIsInTheBinaryLogAndInNoTable` (`store/mysql`).
 
 The service's tables and its standbys are right.

@@ -1,6 +1,6 @@
 # report-8. A backlog of stuck events delayed every other topic by seconds
 
-**Fixed,** though in MariaDB and MySQL the server still passes over the backlog.
+**Partly open.** It is fixed in PostgreSQL. In MariaDB and MySQL the server still passes over the backlog, and no marked test shows that yet.
 
 **How it showed.** Behind 500,000 events of one refused key, another topic's took 4 to 7 s, where they had taken 20 ms.
 

@@ -1,6 +1,6 @@
 # report-9. A slot of wide rows moved in quadratic time
 
-**Fixed.** No data was lost.
+**Partly open.** The time is now linear, but such a slot can still be closed for longer than a call waits. No marked test shows that yet. No data was lost.
 
 **How it showed.** In PostgreSQL, a slot with 100 rows of 200 KB was closed for 31 and 49 s, and its other customer's calls failed.
 

@@ -1,6 +1,6 @@
 # time-13001. After a short stall, `Begin` refused at once
 
-**Fixed.** [The audit](../audit-findings.md#part-of-the-audit-at-a8d63392) found it, in `restored-store-4` (seed 968130831) and `old-and-empty-6` (seed 415705426). The fix of [time-8101](time-8101-saved-transactions-came-in-waves.md) had caused it.
+**Partly open,** as its end says, and no marked test shows that part yet. [The audit](../audit-findings.md#part-of-the-audit-at-a8d63392) found it, in `restored-store-4` (seed 968130831) and `old-and-empty-6` (seed 415705426). The fix of [time-8101](time-8101-saved-transactions-came-in-waves.md) had caused it.
 
 **How it showed.** Answers were slow for half a second, on a busy machine. `Begin` then said *busy* within microseconds, to callers that would have waited a second. That breaks L4.
 

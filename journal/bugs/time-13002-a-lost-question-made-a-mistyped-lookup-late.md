@@ -1,6 +1,6 @@
 # time-13002. A lookup for a service that does not exist was late after an acceptor's restart
 
-**Fixed.** [The audit](../audit-findings.md#part-of-the-audit-at-a8d63392) found it, once each in `forgotten-aborts` (seed 3291203005) and `vandal-5` (seed 1643564713).
+**Partly open,** as its end says, and no marked test shows that part yet. [The audit](../audit-findings.md#part-of-the-audit-at-a8d63392) found it, once each in `forgotten-aborts` (seed 3291203005) and `vandal-5` (seed 1643564713).
 
 **How it showed.** Such a lookup says *unknown* after about four seconds ([open-21](open-21-a-lookup-for-no-service-waits.md)). These took 5.003 and 5.047 s, and an acceptor had restarted during each.
 

@@ -1,6 +1,6 @@
 # time-18. On very long links, an abort with a failover takes over five seconds
 
-**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#when-it-waits). It takes a hung handler and the death of its coordinator. The limit has moved from a round trip of 400 ms to about 700 ms.
+**Open,** with a bound that is stated in [the guarantees](../../docs/concepts/guarantees.md#when-it-waits). It takes a hung handler and the death of its coordinator. The limit has moved from a round trip of 400 ms to about 700 ms.
 
 **How it shows.** In the simulator, with 5% loss, and seeds that were not used in making the second fix:
 

@@ -1,6 +1,6 @@
 # time-8102. Lookups that had been put off all went at once
 
-**Fixed.**
+**Partly open,** as its end says, and no marked test shows that part yet.
 
 **How it showed.** Runs gave `TestOneClientsLookupsDoNotHaveAnothersWorkRefused` another course, in which 16 of the other client's transactions were refused.
 

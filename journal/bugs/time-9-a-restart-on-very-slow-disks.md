@@ -1,6 +1,6 @@
 # time-9. A restart on very slow disks holds locks for over five seconds
 
-**A limit,** stated in [the guarantees](../../docs/concepts/guarantees.md#when-it-waits). Its test now stops at the bound, and has no mark. The limit has moved from syncs of about 350 ms to about 650 ms. This is also outside-3.
+**Open,** beyond a bound that is stated in [the guarantees](../../docs/concepts/guarantees.md#when-it-waits). Its test now stops at the bound, and has no mark. The limit has moved from syncs of about 350 ms to about 650 ms. This is also outside-3.
 
 **How it shows.** A bare majority restarts on disks that are all slow (`verify/lab/testdata/restart-on-slow-disks.toml`). One run each:
 

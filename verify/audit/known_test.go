@@ -49,25 +49,44 @@ func linkedBugs(text string) (ids []string) {
 	return ids
 }
 
+func knownIssues(t *testing.T) string { return section(t, "README.md", "Known issues") }
+
+// wrongAnswers returns the ids in the one table of the known issues that is not folded.
+func wrongAnswers(t *testing.T) []string {
+	shown, _, _ := strings.Cut(knownIssues(t), "<details>")
+	return linkedBugs(shown)
+}
+
 func TestTheKnownIssuesAreExactlyTheOpenBugs(t *testing.T) {
-	const page = "docs/known-issues.md"
-	others := section(t, page, "Other shortcomings")
-	listed := linkedBugs(strings.Replace(readPage(t, page), others, "", 1))
+	var listed []string
+	for line := range strings.Lines(knownIssues(t)) {
+		for _, id := range linkedBugs(line) {
+			if !strings.HasPrefix(line, "|") {
+				t.Errorf("%s is outside the tables of the README's known issues", id)
+			} else if slices.Contains(listed, id) {
+				t.Errorf("%s is twice among the README's known issues", id)
+			}
+			listed = append(listed, id)
+		}
+	}
 	open := bugsInState(t, "open")
 	for _, id := range open {
 		if !slices.Contains(listed, id) {
-			t.Errorf("%s is open in journal/bugs/README.md, and is not in the tables of %s", id, page)
+			t.Errorf("%s is open in journal/bugs/README.md, and is not among the README's known issues", id)
 		}
 	}
 	for _, id := range listed {
 		if !slices.Contains(open, id) {
-			t.Errorf("%s is not open in journal/bugs/README.md, so take it out of the tables of %s", id, page)
+			t.Errorf("%s is not open in journal/bugs/README.md, so take it out of the README's known issues", id)
 		}
 	}
-	limits := bugsInState(t, "limit")
-	for _, id := range linkedBugs(others) {
-		if !slices.Contains(limits, id) {
-			t.Errorf("%s is not a limit in journal/bugs/README.md, so take it out of the other shortcomings", id)
+}
+
+func TestNoOpenWrongAnswerIsFoldedAway(t *testing.T) {
+	classes, shown := readPage(t, "journal/bugs/classes.tsv"), wrongAnswers(t)
+	for _, id := range bugsInState(t, "open") {
+		if strings.Contains(classes, "\n"+id+"\twrong\t") && !slices.Contains(shown, id) {
+			t.Errorf("%s has the class \"wrong\", so it belongs in the first table of the README's known issues", id)
 		}
 	}
 }
@@ -75,8 +94,9 @@ func TestTheKnownIssuesAreExactlyTheOpenBugs(t *testing.T) {
 func TestTheREADMECountsTheOpenBugsAndTheLimits(t *testing.T) {
 	const headerRows = 2
 	counts := map[string]int{
-		"open bugs": len(bugsInState(t, "open")),
-		"limits":    strings.Count(section(t, "docs/concepts/guarantees.md", "The limits"), "\n|") - headerRows,
+		"open bugs":     len(bugsInState(t, "open")),
+		"can lose data": len(wrongAnswers(t)),
+		"limits":        strings.Count(section(t, "docs/concepts/guarantees.md", "The limits"), "\n|") - headerRows,
 	}
 	for what, want := range counts {
 		claims := regexp.MustCompile(`(\d+) `+what).FindAllStringSubmatch(readPage(t, "README.md"), -1)
@@ -92,7 +112,7 @@ func TestTheREADMECountsTheOpenBugsAndTheLimits(t *testing.T) {
 }
 
 func TestEveryMarkNamesAScenarioAndAKnownIssue(t *testing.T) {
-	known := readPage(t, "docs/known-issues.md")
+	known := knownIssues(t)
 	for _, m := range knownBugs {
 		for _, name := range m.scenarios {
 			if !slices.ContainsFunc(scenarios, func(sc scenario) bool { return sc.name == name }) {

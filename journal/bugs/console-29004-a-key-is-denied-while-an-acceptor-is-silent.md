@@ -1,0 +1,9 @@
+# console-29004. The console denies a recent key while the acceptor that knows it is silent
+
+**Open.** Found by a trial of the console in a browser at `aeb32630`.
+
+**How it showed.** Keyed bookings were declined, and one acceptor was killed. A search for one of their keys said that it was not the key of a recent try, and did not mention the silent acceptor. With no acceptor up, it said so of any key.
+
+**Cause.** It has not been traced.
+
+**Test.** None yet.
