@@ -23,17 +23,24 @@ type tried struct {
 func (c *Client) tryUntilDone(ctx context.Context, p *plan) (commit, error) {
 	c.conn.Retries.Earn()
 	avoid := NoGroup
+	var unreachable error // a refusal by a group that knows all the services
 	for retries := uint8(0); ; retries++ {
 		last, err := c.countedTry(ctx, p, retries, avoid)
 		if err == nil {
 			return last.commit, nil
 		}
 		p.watch.endTry(last.ID, err)
+		if unreachable != nil && errors.Is(err, api.ErrInvalid) { // this group may have yet to hear of one
+			return last.commit, unreachable
+		}
 		if strayed(err) || isUnapplied(err) || retries+1 == MaxTries || ctx.Err() != nil {
 			return last.commit, err
 		}
 		group := protocol.IDFromBytes(last.ID).Epoch.Series.Group()
 		if last.ID != (api.ID{}) && avoid == NoGroup && c.worthAnotherGroup(group, err) {
+			if refused, _ := errors.AsType[*api.RefusedError](err); refused.Cause == api.CauseUnreachable {
+				unreachable = err
+			}
 			avoid = group
 			continue
 		}

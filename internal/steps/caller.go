@@ -77,6 +77,8 @@ type Outgoing struct {
 	sent    int
 	bounced int  // answers of acceptors that could not pass it on
 	exists  bool // one of them knew of its service
+
+	deniedOn []protocol.Peer // the sessions in which one has called it invalid
 }
 
 // NewCaller returns a caller for a client and its network.
@@ -208,6 +210,9 @@ func (c *Caller) Receive(now protocol.Time, from protocol.Peer, m protocol.Messa
 	switch o := c.pending[response.Tag]; {
 	case o == nil || o.Service != response.Service:
 	case response.Why != nil:
+		if response.Why.Cause == protocol.Invalid && !slices.Contains(o.deniedOn, from) {
+			o.deniedOn = append(o.deniedOn, from)
+		}
 		c.onBounce(now, o, response.Why)
 	default:
 		r, err := DecodeReply(response.Body)
@@ -251,9 +256,15 @@ func (c *Caller) turnAway(o *Outgoing) {
 	c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Busy, Service: o.Service}, Fatal: true, Unsent: o.sent == 0})
 }
 
-// reachesAMajority is false while too few acceptors serve for one of them to be sure to have a whole disk.
-func (c *Caller) reachesAMajority() bool {
-	return len(c.relays) > 0 && len(c.relays) > c.SizeOf(c.relays[0].Group())/2
+// isDeniedByAMajority counts each acceptor once, however often it has called a request invalid.
+func (c *Caller) isDeniedByAMajority(o *Outgoing) bool {
+	denials := 0
+	for _, a := range c.relays {
+		if slices.Contains(o.deniedOn, c.Peer(a)) {
+			denials++
+		}
+	}
+	return denials > 0 && denials > c.SizeOf(c.relays[0].Group())/2
 }
 
 // onBounce takes one acceptor's word that it cannot pass a request on. Another may see better, and
@@ -270,7 +281,7 @@ func (c *Caller) onBounce(now protocol.Time, o *Outgoing, why *protocol.Why) {
 	case o.bounced < len(c.relays) && o.bounced == o.sent:
 		c.send(now, o)
 	case !fromMost, now-o.began < serviceWait && !lost:
-	case why.Cause == protocol.Invalid && !c.reachesAMajority():
+	case why.Cause == protocol.Invalid && !c.isDeniedByAMajority(o):
 		c.finish(o, Reply{Failure: &protocol.Why{Cause: protocol.Unreachable, Service: why.Service}, Fatal: true})
 	case why.Cause == protocol.Invalid:
 		delete(c.perService, o.Service) // or mistyped names would be kept for ever

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/protocol/client"
 )
@@ -64,17 +63,32 @@ func TestAnOverloadedServiceGetsNoMoreStepsThanItCanAnswerInTime(t *testing.T) {
 // relays is a network whose acceptors can reach no service.
 type relays struct {
 	services
-	bounces []protocol.Response
+	bounces []bounce
 }
 
-func (r *relays) Send(_ protocol.Peer, m protocol.Message) {
-	request := m.(protocol.Request)
-	r.bounces = append(r.bounces, protocol.Response{Tag: request.Tag, Service: request.Service, Why: &protocol.Why{Cause: protocol.Unreachable}})
+type bounce struct {
+	from protocol.Peer
+	protocol.Response
+}
+
+func (r *relays) Send(to protocol.Peer, m protocol.Message) {
+	if request, is := m.(protocol.Request); is {
+		r.bounces = append(r.bounces, bounce{to, protocol.Response{Tag: request.Tag, Service: request.Service, Why: &protocol.Why{Cause: protocol.Unreachable}}})
+	}
+}
+
+// caller has a session with each of three acceptors.
+func (r *relays) caller() *Caller {
+	c := NewCaller(client.New(3, r, func([]protocol.Epoch) {}), r)
+	for m := range protocol.Member(3) {
+		c.Connected(0, protocol.Peer(m+1), protocol.Identity{Role: protocol.RoleAcceptor, Member: m})
+	}
+	return c
 }
 
 func TestOnlyTheFirstStepWaitsForAServiceThatIsDown(t *testing.T) {
 	net := new(relays)
-	c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+	c := net.caller()
 	c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}, {Series: 2 << 48}})
 	now := time.Millisecond
 	step := func() (took time.Duration) {
@@ -86,7 +100,7 @@ func TestOnlyTheFirstStepWaitsForAServiceThatIsDown(t *testing.T) {
 			bounces := net.bounces
 			net.bounces = nil
 			for _, m := range bounces {
-				c.Receive(now, 0, m)
+				c.Receive(now, m.from, m.Response)
 			}
 		}
 		return now - began
@@ -100,7 +114,7 @@ func TestOnlyTheFirstStepWaitsForAServiceThatIsDown(t *testing.T) {
 func TestAServiceIsNotInvalidIfAnyAcceptorKnowsOfIt(t *testing.T) {
 	for newDisk := range 3 {
 		net := new(relays)
-		c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+		c := net.caller()
 		c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}, {Series: 2 << 48}})
 		var failure *protocol.Why
 		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { failure = r.Failure }}
@@ -114,7 +128,7 @@ func TestAServiceIsNotInvalidIfAnyAcceptorKnowsOfIt(t *testing.T) {
 				if answers++; answers%3 == newDisk {
 					m.Why.Cause = protocol.Invalid
 				}
-				c.Receive(now, 0, m)
+				c.Receive(now, m.from, m.Response)
 			}
 		}
 		if failure.Cause != protocol.Unreachable {
@@ -126,7 +140,7 @@ func TestAServiceIsNotInvalidIfAnyAcceptorKnowsOfIt(t *testing.T) {
 func TestAServiceIsInvalidOnlyOnAMajoritysWord(t *testing.T) {
 	for serving, want := range map[int]protocol.Cause{1: protocol.Unreachable, 2: protocol.Invalid} {
 		net := new(relays)
-		c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+		c := net.caller()
 		c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}}[:serving])
 		var failure *protocol.Why
 		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { failure = r.Failure }}
@@ -138,7 +152,7 @@ func TestAServiceIsInvalidOnlyOnAMajoritysWord(t *testing.T) {
 			net.bounces = nil
 			for _, m := range bounces {
 				m.Why.Cause = protocol.Invalid
-				c.Receive(now, 0, m)
+				c.Receive(now, m.from, m.Response)
 			}
 		}
 		if failure.Cause != want {
@@ -151,7 +165,7 @@ func TestAServiceIsInvalidOnlyOnAMajoritysWord(t *testing.T) {
 func TestOneAcceptorsRepeatedAnswersMakeNoMajority(t *testing.T) {
 	ask := func(t *testing.T, lastAnswer protocol.Cause) {
 		net := new(relays)
-		c := NewCaller(client.New(3, net, func([]protocol.Epoch) {}), net)
+		c := net.caller()
 		c.SetEpochs([]protocol.Epoch{{}})
 		var failure *protocol.Why
 		o := &Outgoing{Service: "yard", MaxWait: Lease, Request: Request{Kind: Step}, Done: func(r Reply) { failure = r.Failure }}
@@ -166,7 +180,7 @@ func TestOneAcceptorsRepeatedAnswersMakeNoMajority(t *testing.T) {
 					c.SetEpochs([]protocol.Epoch{{}, {Series: 1 << 48}, {Series: 2 << 48}})
 					m.Why.Cause, cause = cause, protocol.Unreachable
 				}
-				c.Receive(now, 0, m)
+				c.Receive(now, m.from, m.Response)
 			}
 		}
 		if failure.Cause != protocol.Unreachable {
@@ -174,8 +188,5 @@ func TestOneAcceptorsRepeatedAnswersMakeNoMajority(t *testing.T) {
 		}
 	}
 	t.Run("control", func(t *testing.T) { ask(t, protocol.Unreachable) })
-	t.Run("the bug", func(t *testing.T) {
-		knownbug.Fails(t, "record-5201")
-		ask(t, protocol.Invalid)
-	})
+	t.Run("the last answer is the new disk's too", func(t *testing.T) { ask(t, protocol.Invalid) })
 }
