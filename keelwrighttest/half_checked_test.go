@@ -34,19 +34,38 @@ func inGroupOf(id keelwright.ID, do func(acceptor int)) {
 	}
 }
 
-// startHalfChecked returns once a store has been admitted, and waits for a group that is away.
-func startHalfChecked(t *testing.T, profile string, store keelwright.Store) *keelwright.Service {
+// startHalfChecked returns once a store has been admitted, and waits for the group of a transaction, which is away.
+func startHalfChecked(t *testing.T, cluster *keelwrighttest.Cluster, away keelwright.ID, profile string, store keelwright.Store) *keelwright.Service {
 	t.Helper()
 	service, err := keelwright.Start(context.Background(), profile, store)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { service.Close() })
+	needItsVeto(t, cluster, 1-int(protocol.IDFromBytes(away).Epoch.Series.Group()))
 	eventually(t, "one group admitted the store", func() bool {
 		err := service.Ready()
 		return err != nil && strings.Contains(err.Error(), "a majority of the acceptors of group")
 	})
 	return service
+}
+
+// needItsVeto has a bare majority of a group decide a transaction that nobody has submitted, which takes vessel's word.
+func needItsVeto(t *testing.T, cluster *keelwrighttest.Cluster, group int) {
+	t.Helper()
+	var id keelwright.ID
+	eventually(t, "the group began a transaction", func() bool {
+		tx, err := cluster.Client().Begin(patiently(t), keelwright.Op{Service: "vessel"})
+		if err == nil {
+			id = tx.ID()
+		}
+		return err == nil && int(protocol.IDFromBytes(id).Epoch.Series.Group()) == group
+	})
+	cluster.StopAcceptor(group * keelwrighttest.Acceptors)
+	defer cluster.StartAcceptor(group * keelwrighttest.Acceptors)
+	if outcome, err := cluster.Client().Lookup(patiently(t), id); outcome != keelwright.Aborted {
+		t.Fatalf("the lookup returned %v, %v", outcome, err)
+	}
 }
 
 // choose serves a store, with an operator's word if it needs one.
@@ -100,7 +119,7 @@ func TestAwaitCallsNoPartLostUntilItsStoreIsChecked(t *testing.T) {
 
 			inGroupOf(id, cluster.StopAcceptor)
 			stale := &questioned{DB: store.standby, id: id}
-			service = startHalfChecked(t, profile, stale)
+			service = startHalfChecked(t, cluster, id, profile, stale)
 			answer := awaitAside(t, cluster.Client(), id)
 			eventually(t, "the copy answered, or was asked again and again", func() bool { return len(answer) > 0 || stale.asked.Load() >= 10 })
 			service.Close()
@@ -198,7 +217,7 @@ func TestNoCopyOfAKeyIsDeniedUntilItsStoreIsChecked(t *testing.T) {
 
 	vesselService.Close()
 	inGroupOf(first.ID, cluster.StopAcceptor)
-	startHalfChecked(t, vesselProfile, stepped{&replicated{Store: vessel.standby, DB: vessel.standby}})
+	startHalfChecked(t, cluster, first.ID, vesselProfile, stepped{&replicated{Store: vessel.standby, DB: vessel.standby}})
 	if _, err := order(); !errors.Is(err, keelwright.ErrUnknown) {
 		t.Errorf("the key has committed, and a retry returned %v", err)
 	}

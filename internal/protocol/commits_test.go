@@ -144,7 +144,7 @@ func TestNoKeyIsFreeUntilEveryGroupHasShownItsCommits(t *testing.T) {
 	withLoss(t, 2, func(c *contest, data volume, part protocol.Part) *contestant {
 		c.accept(part, c.acceptors[3:]...)
 		next := c.serveVolume(data, 0)
-		if c.settle(c.stores, c.acceptors[:3]); !next.speaks() || next.hasEveryKey() {
+		if c.need(c.acceptors[0], next, c.acceptors[:3]); !next.speaks() || next.hasEveryKey() {
 			t.Errorf("with one group away, whether it works is %t, and whether it calls keys free is %t", next.speaks(), next.hasEveryKey())
 		}
 		c.heal()

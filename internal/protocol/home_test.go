@@ -49,19 +49,19 @@ func servingThreeGroups() (*contest, *contestant) {
 	return c, n
 }
 
-func TestOnlyTheHomeGroupFollowsACount(t *testing.T) {
+func TestOnlyTheTwoHomeGroupsFollowACount(t *testing.T) {
 	t.Parallel()
 	c, n := servingThreeGroups()
 	home := c.workFor(20, n, c.acceptors)
-	if len(home) != 1 {
-		t.Fatalf("the groups %v follow the mark; want one", home)
+	if len(home) != 2 {
+		t.Fatalf("the groups %v follow the mark; want two", home)
 	}
 
 	rest := slices.Delete(slices.Clone(c.acceptors), 3*home[0]+1, 3*home[0]+3)
 	c.isolate(n)
 	c.runAmong(10*time.Second, rest)
 	if following := c.workFor(20, n, rest); len(following) != 3 {
-		t.Errorf("with the home group's majority out of reach, the groups %v follow the mark; want all", following)
+		t.Errorf("with a home group's majority out of reach, the groups %v follow the mark; want all", following)
 	}
 }
 

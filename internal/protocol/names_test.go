@@ -66,7 +66,10 @@ func TestAMemberThatForgetsANameGivesItToNoOtherStore(t *testing.T) {
 				if wrong.mayBegin() || began && wrong.spoke {
 					t.Error("two stores have served under one name")
 				}
-				if c.remove(wrong); began && !c.startAmong(c.acceptors[1:], 1, data, 0).mayBegin() {
+				c.remove(wrong)
+				c.connect(second, c.acceptors[0]) // which hands it the record, and is away again
+				c.settle(nil, nil)
+				if c.isolate(c.acceptors[0]); began && !c.startAmong(c.acceptors[1:], 1, data, 0).mayBegin() {
 					t.Error("the right store takes no work beside a bare majority")
 				}
 			})
@@ -106,7 +109,7 @@ func TestAMajorityLetsANewStoreVetoAndTheRestLetItBegin(t *testing.T) {
 		c.restart(c.acceptors[1])
 		n := c.startAmong(c.acceptors[1:], 1, volume{}, 0)
 		began, refusal := c.offer(c.acceptors[1], n, nthPart(1))
-		if began || !strings.Contains(refusal, "1 more of the acceptors [0]") {
+		if want := map[bool]string{true: "1 more of the acceptors [0]", false: "[1] are new or old"}[isControl]; began || !strings.Contains(refusal, want) {
 			t.Errorf("whether it has begun work is %t, and its reason is %q", began, refusal)
 		}
 		c.hand(c.acceptors[1], n, protocol.Inquiry{ID: nthPart(1).ID, Service: "vessel"})

@@ -71,6 +71,24 @@ func TestAServiceThatRestartsWorksWhileOneGroupIsAway(t *testing.T) {
 	})
 }
 
+// Group 1 is active, and has been cut off from group 0 since before that.
+func TestNoWorkBeginsWithoutAGroupThatTheOthersKnowOnlyAsJoining(t *testing.T) {
+	withAndWithout(t, "check-35003", func(t *testing.T, unheard bool) {
+		c, data := afterADeath(2)
+		c.accept(partIn(1, 1), c.acceptors[3:]...)
+		for _, a := range c.acceptors[:3] {
+			if c.layout.Groups = slices.Clone(c.layout.Groups); unheard {
+				c.layout.Groups[1].Stage = protocol.Joining
+			}
+			c.goBack(a, slices.DeleteFunc(a.log, func(m protocol.Message) bool { return kind(m) == "Layout" }))
+		}
+		n := c.serveVolume(data, 0)
+		if c.runAmong(time.Second, c.acceptors[:3]); n.mayBegin() {
+			t.Error("the store lacks a commit, and begins work")
+		}
+	})
+}
+
 // This is an operator's way out of that wait, if the group's disks are gone for good.
 func TestAServiceThatRestartsWorksOnceALostGroupHasEmptyDisks(t *testing.T) {
 	t.Parallel()
@@ -81,6 +99,7 @@ func TestAServiceThatRestartsWorksOnceALostGroupHasEmptyDisks(t *testing.T) {
 		c.restart(a)
 	}
 	c.runAmong(5*time.Second, c.acceptors[:3])
+	c.settle(c.acceptors[3:], c.acceptors[3:])
 	if c.runAmong(5*time.Second, c.acceptors); !n.hasEveryKey() {
 		t.Error("it still takes no key")
 	}
@@ -108,14 +127,14 @@ func TestNoVoteFollowsTheLossOfACommitUnderARunningProcess(t *testing.T) {
 }
 
 func TestABackupThatGotNoWorkCostsItsOriginalNothing(t *testing.T) {
-	withAndWithout(t, "part-1101", func(t *testing.T, undecided bool) {
+	withControl(t, "it is stopped at once", func(t *testing.T, isControl bool) {
 		c, data := afterADeath(1)
 		backup, part := maps.Clone(data), nthPart(1)
 		data[seriesOf(part)] = 1
 		c.accept(part, c.acceptors...)
 		c.loses = func(m protocol.Message) bool { _, is := m.(protocol.Decision); return is }
 		n := c.serveVolume(backup, 0)
-		if c.heal(); undecided {
+		if c.heal(); !isControl {
 			c.pass(5 * time.Second)
 		}
 		c.remove(n)
@@ -180,9 +199,9 @@ func startABackup(g protocol.GroupID, inReach int) (c *contest, backup *contesta
 // Group 0 answers first, and only in the control does it have the commit.
 func TestABackupIsNotAdmittedBeforeTheGroupWithItsLostCommitHasAnswered(t *testing.T) {
 	story := func(t *testing.T, inReach int) {
-		withAndWithout(t, "seeds-17002", func(t *testing.T, inGroup1 bool) {
+		withControl(t, "group 0 has the commit", func(t *testing.T, isControl bool) {
 			var g protocol.GroupID
-			if inGroup1 {
+			if !isControl {
 				g = 1
 			}
 			c, backup, data, _ := startABackup(g, inReach)
@@ -200,10 +219,11 @@ func TestABackupIsNotAdmittedBeforeTheGroupWithItsLostCommitHasAnswered(t *testi
 	t.Run("every acceptor is up", func(t *testing.T) { story(t, 6) })
 }
 
-// This bounds the harm of that bug. It is apart, since a marked test would hide its failure.
+// A ballot of group 0 needs its veto.
 func TestABackupThatOneGroupHasAdmittedDoesNoWorkAndIsStopped(t *testing.T) {
 	t.Parallel()
 	c, n, _, lost := startABackup(1, 3)
+	c.need(c.acceptors[0], n, c.acceptors[:3])
 	for _, back := range []int{0, 1, 3} {
 		c.runAmong(5*time.Second, c.acceptors[:3+back])
 		if began, _ := c.offer(c.acceptors[0], n, partIn(0, uint32(2+back))); began || n.hasEveryKey() {

@@ -41,6 +41,13 @@ func (c *contest) offer(from, n *contestant, part protocol.Part) (began bool, re
 	return n.marker.prepares > before, refusal
 }
 
+// need has an acceptor repeat an inquiry, so that a newcomer takes over without the rest of its check.
+func (c *contest) need(from, n *contestant, inReach []*contestant) {
+	part := partIn(from.who.Group, 1<<20)
+	c.hand(from, n, protocol.Inquiry{ID: part.ID, Service: part.Service})
+	c.settle([]*contestant{n}, inReach)
+}
+
 // This is also the story of the simulator's seed 23071000690 at b633fa1b.
 func TestNoWorkBeginsUntilEveryGroupHasShownItsCommits(t *testing.T) {
 	t.Parallel()
@@ -146,6 +153,7 @@ func TestAStoreAnswersOnlyTheGroupsThatHaveCheckedIt(t *testing.T) {
 	c, data := afterADeath(2)
 	n := c.serveVolume(data, 0)
 	c.runAmong(5*time.Second, c.acceptors[:3])
+	c.need(c.acceptors[0], n, c.acceptors[:3])
 	for g := range protocol.GroupID(2) {
 		part, before := partIn(g, 1), n.marker.recoveries
 		c.hand(c.acceptors[3*g], n, protocol.Inquiry{ID: part.ID, Service: part.Service})

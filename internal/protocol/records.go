@@ -6,6 +6,9 @@ import "time"
 // that starts without it belongs to a member that has lost its disk.
 func Founding() Message { return DiskRecord{Incarnations: []Position{{}}, Informed: true} }
 
+// Partial is as in [Hello].
+func (r DiskRecord) Partial() bool { return r.Informed == r.RecordDiffers }
+
 // Only in the log, beside the Phase1a, Phase2a, Close1a, Close2a, Closed and Decision messages
 // that the acceptor acted on.
 type (
@@ -17,6 +20,9 @@ type (
 		Informed     bool             // likewise
 		Founding     uint16           // likewise
 		Uptime       time.Duration    // the sum over all incarnations: the only clock that outlives one
+
+		// As a rule a disk has the stores' record just if it is informed, and an earlier release knows of no exception.
+		RecordDiffers bool
 	}
 
 	// SeriesRecord is a series with what its keeper needs to prune it.

@@ -59,6 +59,9 @@ func MarkSeries(random uint64) SeriesID { return SeriesID(random | 0xffff<<48) }
 // IsMark reports whether a series is one for marks.
 func (s SeriesID) IsMark() bool { return s == MarkSeries(uint64(s)) }
 
+// A MetService is one that has connected to some acceptor, with the key that it used.
+type MetService struct{ Name, Key string }
+
 type (
 	// Claim asks for a participant's store to be given the names of all its services.
 	Claim struct {
@@ -68,7 +71,8 @@ type (
 	}
 
 	// Bound answers a Claim, and is sent again whenever the answer changes. It has the binding of a service that
-	// belongs to another store if there is one. Its generation is the highest of any of them.
+	// belongs to another store if there is one. Its generation is the highest of any of them. If all are the
+	// participant's own, it is confirmed only if each is.
 	Bound struct {
 		Version uint32 // of the answer, within its session
 		Binding
@@ -110,6 +114,10 @@ type (
 		Marks   []StoreMark
 		NewDisk bool // its disk began empty, and has yet to be told of every name by all the other members
 		Lists   bool // it would list the participant's parts for a coordinator, and soon; see [ListParts]
+
+		// The last version of this board, if any, that was made while its disk was partial; see [Hello]. No [Commits] that
+		// goes with that version or an earlier one shows that a store lacks nothing.
+		PartialUpTo uint32
 	}
 
 	// Commits is one piece of the answer to [Post.Check]: every part that the acceptor knows the participant's services to
@@ -147,6 +155,10 @@ type (
 		Bindings []Binding
 		Marks    []StoreMark
 		Commits  []Request // as the log has them
+		Services []MetService
+
+		Last  bool // the sender has now given all that it has of the stores' record
+		Whole bool // and its own disk was not partial
 
 		// If there is a position, the sender has now given all of that service's commits up to there, and wants [Covered].
 		Service  string

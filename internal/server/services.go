@@ -22,7 +22,7 @@ const maxServicesBytes = 16 << 20
 // A servicesFile remembers each service that has connected, with the key that it last used. The
 // profile names only those of the cluster's founding. Without this, one that was issued later and
 // is down while the acceptors restart would seem not to exist, and its clients would be told that
-// trying again cannot help. Losing the file costs no more than that.
+// trying again cannot help. The other acceptors make up for a file that is lost.
 type servicesFile struct {
 	dir     *directory
 	changed atomic.Bool // since it was saved
@@ -65,6 +65,33 @@ func (s *servicesFile) known(revoked func(name, key string) bool) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Keys(s.keys)), func(name string) bool { return revoked(name, s.keys[name]) })
+}
+
+// met is like known, with their keys.
+func (s *servicesFile) met(revoked func(name, key string) bool) (all []protocol.MetService) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(s.keys)) {
+		if !revoked(name, s.keys[name]) {
+			all = append(all, protocol.MetService{Name: name, Key: s.keys[name]})
+		}
+	}
+	return all
+}
+
+// adopt takes another acceptor's word for a service, and reports false if that is revoked. A key that we have seen
+// ourselves stays, unless it is of a holder that was revoked before the name was issued again.
+func (s *servicesFile) adopt(m protocol.MetService, revoked func(name, key string) bool) bool {
+	if revoked(m.Name, m.Key) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if key, known := s.keys[m.Name]; !known || revoked(m.Name, key) {
+		s.keys[m.Name] = m.Key
+		s.changed.Store(true)
+	}
+	return true
 }
 
 // isRevoked reports whether the next start will leave a service out.

@@ -69,6 +69,41 @@ func (c *checker) awaitsName(service string, from, to time.Duration) bool {
 	})
 }
 
+// awaitsRecord reports whether a service may take no work at some time in a stretch, because it has started or failed over
+// beside a disk that was lost. That lasts until it has had five good seconds with a majority whose disks are not bad.
+func (c *checker) awaitsRecord(service string, from, to time.Duration) bool {
+	var starts []time.Duration
+	for _, suffix := range append([]string{"", agentSuffix}, replicaSuffixes...) {
+		starts = append(starts, c.boots[service+suffix]...)
+		for _, o := range c.outages {
+			if o.fault == (fault{down, service + suffix, ""}) {
+				starts = append(starts, o.end)
+			}
+		}
+	}
+	awaits := func(lost time.Duration) bool {
+		sound := need{asker: service, minted: lost - 1, mayBeLost: true}
+		if lost > to {
+			return false
+		}
+		until := c.due(lost, sound)
+		return from < until && slices.ContainsFunc(starts, func(start time.Duration) bool {
+			return start <= to && (start > lost || lost < c.due(start, need{asker: service, minted: start}))
+		})
+	}
+	for _, group := range c.groups {
+		if slices.ContainsFunc(group, func(m *member) bool { return slices.ContainsFunc(m.losses, awaits) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsItsCheck is either of those.
+func (c *checker) awaitsItsCheck(service string, from, to time.Duration) bool {
+	return c.awaitsName(service, from, to) || c.awaitsRecord(service, from, to)
+}
+
 // outlivedOutcome reports whether a part came back with a copy of its store, after the retention. The acceptors
 // may no longer know its outcome, and the store must then keep it for an operator.
 func (c *checker) outlivedOutcome(tx *transaction, service string) bool {

@@ -121,6 +121,24 @@ func TestARestoredStoreMayRefuseWorkOnlyUntilAWideQuorumHasItsName(t *testing.T)
 	}
 }
 
+func TestAServiceMayRefuseWorkOnlyIfItStartedBesideALostDisk(t *testing.T) {
+	const (
+		three   = "0 a0 joined; 0 a1 joined; 0 a2 joined; 0 s booted;"
+		lost    = three + "9 a0 down; 10 a1 disk-lost;"
+		started = lost + "11 s booted;"
+	)
+	refusal := func(at string) string { return at + " c told refused tx= unreachable=s;" }
+	for _, c := range []struct{ name, record, want string }{
+		{"the only majority has that disk", started + refusal("30"), ""},
+		{"the service was running already", lost + refusal("30"), fairRefusal},
+		{"no disk was lost", three + "9 a0 down; 11 s booted;" + refusal("30"), fairRefusal},
+		{"the acceptor is back for under five seconds", started + "20 a0 up;" + refusal("24.9"), ""},
+		{"or for longer", started + "20 a0 up;" + refusal("25.1"), fairRefusal},
+	} {
+		t.Run(c.name, func(t *testing.T) { expectViolations(t, parse(t, c.record), settings{}, c.want) })
+	}
+}
+
 // In these, t1's first service does not exist.
 const (
 	typo       = "10 c begun typo=1 first=no-such-service;"

@@ -257,7 +257,7 @@ func (c *checker) refusedUnfairly(tx *transaction, e event) bool {
 	if c.during(from, e.At)[fault{stuck, e.Service, ""}] || !c.good(from, n) || !c.good(e.At-goodSpell, n) {
 		return false
 	}
-	return e.Cause != keelwright.CauseUnreachable.String() || !c.awaitsName(e.Service, e.Since, e.At)
+	return e.Cause != keelwright.CauseUnreachable.String() || !c.awaitsItsCheck(e.Service, e.Since, e.At)
 }
 
 // refusedForAStall reports a refusal of a call that would have waited its full second, when the last five
@@ -385,10 +385,10 @@ func (c *checker) checkProgress(all []*transaction, services []string) {
 	failures, commits := map[stretch]int{}, map[stretch]int{}
 	for _, tx := range all {
 		s := stretch{tx.Node, tx.At.Truncate(goodSpell)}
-		awaitsName := func(service string) bool { return c.awaitsName(service, tx.At, tx.At) }
+		awaits := func(service string) bool { return c.awaitsItsCheck(service, tx.At, tx.At) }
 		if tx.outcome == committed {
 			commits[s]++
-		} else if !slices.ContainsFunc(tx.services(), awaitsName) {
+		} else if !slices.ContainsFunc(tx.services(), awaits) {
 			failures[s]++
 		}
 	}

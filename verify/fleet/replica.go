@@ -71,7 +71,7 @@ func (w *world) addReplica(s *store) {
 	r.RequireMarks(r)
 	r.CountsFailovers()
 	if w.groups > 1 {
-		r.ImaginedHome = new(protocol.GroupID(int(s.id) % w.groups))
+		r.ImaginedHomes = []protocol.GroupID{protocol.GroupID(int(s.id) % w.groups), protocol.GroupID((int(s.id) + 1) % w.groups)}
 	}
 	r.begin(n, r.Participant)
 	r.Claim(s.id, 0)

@@ -9,7 +9,7 @@ var awaitBugs = []bug{
 		{service, "case !marked && len(names) > 1:", "case false:"},
 	}},
 	{"one-group-lets-a-store-deny", "A store may deny a commit as soon as one group has admitted it.", []edit{
-		{protocol, "(p.sharing == nil || p.sharing.cleared)", "true"},
+		{protocol, "return p.stage() >= deniesCommits", "return p.stage() >= finishesParts"},
 	}},
 	{"unchecked-store-denies-a-part", "A store that may be a stale copy tells Await that a part is lost.", []edit{
 		{service, "h.p.failovers.vouchAt(cleared) != nil", "h.p.failovers.vouchAt(cleared) != nil && false"},

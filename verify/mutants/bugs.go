@@ -21,7 +21,7 @@ const (
 	service   = "internal/service"
 )
 
-var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, homeBugs, recoveryBugs, silenceBugs, leftOutBugs, runBugs, evenBugs, seatBugs, stepsBugs, shardBugs, awaitBugs, restoreBugs, pauseBugs, shortcutBugs, admissionBugs)
+var bugs = slices.Concat(basicBugs, identityBugs, shownBugs, homeBugs, recordBugs, recoveryBugs, silenceBugs, leftOutBugs, runBugs, evenBugs, seatBugs, stepsBugs, shardBugs, awaitBugs, restoreBugs, pauseBugs, shortcutBugs, admissionBugs)
 
 var basicBugs = []bug{
 	// Paxos.

@@ -121,7 +121,7 @@ var identityBugs = []bug{
 		{protocol, "s.complete = !incomplete && ", "s.complete = "},
 	}},
 	{"one-group-lets-work-begin", "A process takes new work before every group has checked its store.", []edit{
-		{protocol, "s.cleared || !incomplete && ", "s.cleared || "},
+		{protocol, "!s.cleared && !incomplete && ", "!s.cleared && len(s.wholeGroups) > 0 && "},
 	}},
 	{"doubts-let-work-begin", "A process takes new work while a part that its store lacks may have committed.", []edit{
 		{protocol, "!incomplete && !s.doubtsAVote() && !p.doubtsAShownPart()", "!incomplete"},
@@ -133,10 +133,10 @@ var identityBugs = []bug{
 		{protocol, "s.beganAt < p.failedOverAt && !p.sharing.cleared", "false"},
 	}},
 	{"word-passes-over-a-group", "An operator's word is used before every group has said what the store has lost.", []edit{
-		{protocol, "(!p.isFirstOnAWord(view) || p.everyGroupHasListed())", "true"},
+		{protocol, "(!p.isFirstOnAWord(view) || p.everyGroupHas(p.sharing.hasListed))", "true"},
 	}},
 	{"doubts-free-keys", "A key is called free while a part that the store lacks may yet commit.", []edit{
-		{protocol, "!s.doubtsAKey() && !p.failed", "!p.failed"},
+		{protocol, "s.doubtsAKey() || p.failed", "p.failed"},
 	}},
 	{"commits-not-inherited", "Neither a successor nor a new disk is given the commits that no mark covers.", []edit{
 		{protocol, "bd.inherit(m.Commits)", "bd.inherit(nil)"},

@@ -16,6 +16,9 @@ import (
 // any one message may be late while those behind it arrive. Its receiver cannot talk meanwhile.
 func (p *process) holdsBack(m protocol.Message) (delay time.Duration, held bool) {
 	w := p.w
+	if delay, held = p.delaysTheRecord(m); held {
+		return delay, true
+	}
 	if !w.contentious || !w.chaos || p.spared {
 		return 0, false
 	}

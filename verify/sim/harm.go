@@ -63,7 +63,7 @@ func (a *acceptor) suffer(harm func(*acceptor)) fault {
 		harm = (*acceptor).resumeFromSnapshot
 	}
 	return fault{name: "bad disk", processes: []*process{a.process}, kill: true, then: func() {
-		if a.spared || !a.isVictim() || a.w.restores || !a.w.mayHarm(a) {
+		if a.spared || !a.isVictim() || a.w.restores && !a.w.thinRecords || !a.w.mayHarm(a) {
 			return
 		}
 		if a.markBad(); a.w.manyWipes || a.group.even() && a != a.group.victim {

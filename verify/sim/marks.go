@@ -90,7 +90,7 @@ func (p *participant) checkServed() {
 	if p.spoke || !p.machine.SpeaksForItsServices() {
 		return
 	}
-	if s.lostACommit && !slices.ContainsFunc(s.replicas, hasWord) && p.w.now < p.born+outcomeWait/2 {
+	if s.lostACommit && !slices.ContainsFunc(s.replicas, hasWord) && p.w.now < p.born+outcomeWait/2 && !p.mayBeAdmittedEarly() {
 		p.w.violate("one name has one store", "%s has lost a commit, and is served without an operator's word", p.name)
 	}
 	p.spoke, s.servedIn = true, max(s.servedIn, p.word+1)

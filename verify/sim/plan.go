@@ -61,6 +61,7 @@ type plan struct {
 	contentious  bool // see contention.go
 	manyWipes    bool // any number of disks are wiped, whether or not the last has caught up
 	restores     bool // no acceptor's disk is harmed, and one store is; see restores.go
+	thinRecords  bool // or both are; see record.go
 	claims       bool // stores must be given their names; see rivals.go
 	rivals       bool // and another store wants them
 	copies       bool // and is a copy; see marks.go

@@ -39,6 +39,7 @@ type process struct {
 	node         *node.Node // nil while it is down
 	machine      machine
 	life         int // counts starts and stops
+	askedIn      int // the last in which it was sent an inquiry or a question
 	born         time.Duration
 	turnDue      time.Duration
 	youngestSeed protocol.GroupID // its profile lists the groups up to this one

@@ -51,6 +51,9 @@ func (w *world) takeBackups() {
 
 // restoreFault is a restore at any moment, or one that follows a decision while the acceptors are at their weakest.
 func (w *world) restoreFault() fault {
+	if w.thinRecords && w.chance(0.4) {
+		return w.thinTheRecord()
+	}
 	if w.claims && !w.uncounted && w.chance(0.4) {
 		return w.lagAndFailOver()
 	}

@@ -20,6 +20,7 @@
 // From [FirstEvenSeed] on all of that comes again, in even groups (even.go), and from [FirstResizedSeed] on
 // in a cluster that moves to groups of other sizes (resize.go). From [FirstLostZoneSeed] on, two disks of an even
 // group lose their last writes (lost_zone.go). From [FirstSpareSeed] on, it gives seats to spares (spares.go).
+// From [FirstRecordSeed] on, a store is restored beside late layouts, empty disks and regained seats (record.go).
 package sim
 
 import (

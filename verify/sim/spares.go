@@ -133,6 +133,7 @@ func (w *world) seat(spare, old *acceptor, layout protocol.Layout) {
 		g.fellowVictims[i] = spare
 	}
 	spare.boots, spare.snapshots = slices.Clone(old.boots), []disk{spare.disk.clone()}
+	w.regainSeat(spare)
 	old.markBad()
 	spare.markBad()
 	spare.markLost()

@@ -102,6 +102,10 @@ func (t tap) deliver(now protocol.Time, from protocol.Peer, m protocol.Message) 
 		} else if ok {
 			w.count(listingsRefused)
 		}
+		switch m.(type) {
+		case protocol.Inquiry, protocol.Question:
+			t.p.askedIn = t.p.life
+		}
 		if floors, ok := m.(protocol.Floors); ok {
 			w.onFloors(sender.Group, floors)
 		}

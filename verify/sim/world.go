@@ -75,7 +75,10 @@ func (g *group) majority() int { return len(g.members)/2 + 1 }
 func newWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0x6b65656c))}, trace: trace, counters: Counters{}, marked: knownBugs, oracle: newOracle()}
 	w.plan = drawPlan(w.dice)
-	if seed >= FirstSpareSeed {
+	if seed >= FirstRecordSeed {
+		seed = (seed - FirstRecordSeed) % FirstStepsSeed
+		w.withThinRecords(w.dice)
+	} else if seed >= FirstSpareSeed {
 		seed = (seed - FirstSpareSeed) % FirstRestoreSeed
 		w.withSpares(w.dice)
 	} else if seed >= FirstLostZoneSeed {

@@ -5,6 +5,8 @@ package acceptor
 import (
 	"fmt"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // absence tells an operator why a service gets no work from us, or is empty if it does.
@@ -18,6 +20,9 @@ func (ps *peers) absence(svc *service) string {
 		return ""
 	case s == nil:
 		return "it has not connected since the acceptor started: it is not running, or its packets do not arrive"
+	case ps.sessions[s.peer] != s && !s.leaving && (s.post.Lacks != 0 || s.claim != protocol.Claim{} && s.post.Own.State != protocol.Serving):
+		return fmt.Sprintf("its store was refused, or it stopped before that was accepted, %v ago: its log says which, and what to do",
+			(ps.now - max(svc.detachedAt, s.connectedAt)).Round(time.Second))
 	case ps.sessions[s.peer] != s:
 		return fmt.Sprintf("it has been away for %v", (ps.now - max(svc.detachedAt, s.connectedAt)).Round(time.Second))
 	case s.suspect:

@@ -36,7 +36,7 @@ func (rs *responder) onAsk(from *session, m protocol.Ask) {
 func (rs *responder) awaitsAStranger(from *session, id protocol.ID) bool {
 	db, s := rs.announcer.doubter, rs.ledger.series[id.Epoch.Series]
 	isFirst := func(name string) bool { return protocol.TagOf(name) == id.FirstService() }
-	if len(db.witnesses.firstServices(id)) > 0 || len(from.Services) > 0 && !slices.ContainsFunc(from.Services, isFirst) {
+	if !rs.peers.hasRecord() || len(db.witnesses.firstServices(id)) > 0 || len(from.Services) > 0 && !slices.ContainsFunc(from.Services, isFirst) {
 		return false
 	}
 	return s == nil || db.doubts[id] != nil || !s.Closed.Has(id.Epoch.Number) && !rs.peers.canGoWide(s)

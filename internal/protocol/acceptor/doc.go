@@ -21,6 +21,7 @@
 //	listing.go                        how a coordinator has a part listed before it counts the vote
 //	neighbours.go                     that no service's floors hide the loss of another's, in one store
 //	entrust.go                        how those reach the acceptors that the service can ask
+//	record.go                         which disks have all of that, and how the others are handed it
 //	validate.go                       that an id certifies its transaction, and who may submit it
 //	runs.go                           how the commits of a turn share their phase 2
 //	gather.go                         how votes are accepted without the coordinator, on long links

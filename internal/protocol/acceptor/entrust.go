@@ -21,10 +21,13 @@ const pieceBytes = 256 << 10
 
 // A trustee is another acceptor's session, as far as this file goes.
 type trustee struct {
-	pieces       []protocol.Entrust // that it has yet to save
-	piecesSaved  uint64
-	bequeathed   bool
-	lastBindings uint64 // the piece that ends the bindings which it was bequeathed
+	pieces      []protocol.Entrust // that it has yet to save
+	piecesSaved uint64
+	bequeathed  bool
+	bequestEnd  uint64 // the last piece of that
+
+	handed, handedWhole bool // it has bequeathed to us; see [protocol.Entrust]
+	toldLayout          bool
 
 	askedToCover map[string]bool // by us
 	asksToCover  map[string]coverRequest
@@ -64,6 +67,10 @@ func (bd *binder) onEntrust(from *session, m protocol.Entrust) {
 	bd.onPassedBindings(protocol.Bindings{All: m.Bindings})
 	bd.onPassedMarks(protocol.Marks{All: m.Marks})
 	bd.inherit(m.Commits)
+	bd.learnServices(m.Services)
+	if m.Last {
+		from.handed, from.handedWhole = true, m.Whole
+	}
 	if m.Position > 0 {
 		if from.asksToCover == nil {
 			from.asksToCover = map[string]coverRequest{}
@@ -113,27 +120,6 @@ func (bd *binder) notePassedOn(part protocol.Part) {
 		e.passedOn[part] = true
 	}
 }
-
-// bequeath gives the whole record to a member of our successor, or to one of our own with a new disk, and reports whether
-// that has saved it.
-func (bd *binder) bequeath(to *session) (saved bool) {
-	if !to.bequeathed {
-		to.bequeathed = true
-		for some := range slices.Chunk(passable(bd.all()), bindingsPerMessage) {
-			bd.entrust(to, protocol.Entrust{Bindings: some})
-			to.lastBindings = to.piecesSaved + uint64(len(to.pieces))
-		}
-		for some := range slices.Chunk(bd.allMarks(), bindingsPerMessage) {
-			bd.entrust(to, protocol.Entrust{Marks: some})
-		}
-		if records := bd.records(bd.log.written, anyID); len(records) > 0 {
-			bd.entrustRecords(to, records, protocol.Entrust{})
-		}
-	}
-	return len(to.pieces) == 0
-}
-
-func anyID(protocol.ID) bool { return true }
 
 // records returns every store's commits up to a position, of those that are wanted.
 func (bd *binder) records(position uint64, wanted func(protocol.ID) bool) (records []protocol.Request) {

@@ -60,6 +60,9 @@ func (gs *groups) onLayout(theirs protocol.Layout) {
 	if !gs.learnLayout(theirs) {
 		return
 	}
+	if gs.superseded {
+		gs.catchUp.loseRecord()
+	}
 	if gs.log.append(gs.layout); gs.peers.own().Era != era {
 		gs.witnesses.noteReplacement(era)
 		gs.catchUp.broadcastHello()
@@ -113,6 +116,9 @@ func (gs *groups) welcome(s *session) (outsider bool) {
 	}
 	if outsider {
 		gs.outsiders = append(gs.outsiders, s)
+	}
+	if s.Group > gs.cfg.Group { // its profiles may be older than a service
+		gs.binder.entrustServices(s)
 	}
 	return outsider
 }

@@ -106,7 +106,8 @@ func (cr *callRelay) onRequest(from *session, m protocol.Request) {
 	}
 	svc := cr.peers.services[m.Service]
 	if svc == nil {
-		bounce(protocol.Invalid, noSuchService)
+		why := cr.peers.whyUnknown(m.Service)
+		bounce(why.Cause, why.Reason)
 		return
 	}
 	to := svc.replica(cr.now, m.Replica)

@@ -104,6 +104,7 @@ func TestANewDiskIsToldOfEverySeriesInPieces(t *testing.T) {
 	b.Connected(b.now, peer, protocol.Identity{Role: protocol.RoleAcceptor, Group: 1, Member: 2})
 	b.sent = nil
 	b.Receive(b.now, peer, protocol.Hello{Incarnation: 12})
+	b.Receive(b.now, peer, protocol.Entrusted{Number: 1}) // the stores' record goes first
 	b.run()
 
 	blank.hear(1, 2, protocol.Catalog{})

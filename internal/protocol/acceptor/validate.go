@@ -51,7 +51,7 @@ func (co *collector) validate(
 			return invalid(op.Service, mayNotAddress)
 		}
 		if parts[i].service == nil {
-			return invalid(op.Service, noSuchService)
+			return nil, &protocol.Refusal{ID: m.ID, Why: co.peers.whyUnknown(op.Service)}
 		}
 	}
 	return parts, nil

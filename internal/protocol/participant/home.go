@@ -3,6 +3,7 @@
 package participant
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 
 // A process at work raises its mark every second. To post each count to every acceptor, and be sent a board for each
 // replica in return, would grow with processes times acceptors. So a post that only raises the count goes to the store's
-// home group, where the replicas see each other's, and to any other acceptor for which it has news.
+// two home groups, where the replicas see each other's, and to any other acceptor for which it has news.
 //
 // That only withholds messages. A commit stays listed until a post covers it, and a process that starts reads the boards of
 // every group before it begins any work. journal/home-groups.md has the measurements.
@@ -31,19 +32,25 @@ func (s *sharing) onlyRaisesCount(post protocol.Post) bool {
 		post.Failing == was.Failing && post.Unnamed == was.Unnamed && slices.Equal(post.Others, was.Others)
 }
 
-// homeGroup is chosen by rendezvous hashing, so that few stores move when a group comes or goes. There is none while we cannot
-// hear a majority of it.
-func (p *Participant) homeGroup() (home protocol.GroupID, found bool) {
-	if p.ImaginedHome != nil {
-		return *p.ImaginedHome, true
+// homeGroups are chosen by rendezvous hashing, so that few stores move when a group comes or goes. There are two, so that
+// a count outlasts the loss of either. There are none while we cannot hear a majority of both.
+func (p *Participant) homeGroups() (homes []protocol.GroupID) {
+	if p.ImaginedHomes != nil {
+		return p.ImaginedHomes
 	}
-	var highest uint64
 	for _, g := range p.Layout().Groups {
-		if score := rand.NewPCG(uint64(p.claim.Store), uint64(g.ID)).Uint64(); g.Stage == protocol.Active && score >= highest {
-			home, highest, found = g.ID, score, true
+		if g.Stage == protocol.Active {
+			homes = append(homes, g.ID)
 		}
 	}
-	return home, found && p.majorityOf(home, func(a protocol.AcceptorID) bool { return !p.ContactOf(a).Suspect() })
+	score := func(g protocol.GroupID) uint64 { return rand.NewPCG(uint64(p.claim.Store), uint64(g)).Uint64() }
+	slices.SortFunc(homes, func(a, b protocol.GroupID) int { return cmp.Compare(score(b), score(a)) })
+	homes = homes[:min(len(homes), 2)]
+	heard := func(a protocol.AcceptorID) bool { return !p.ContactOf(a).Suspect() }
+	if slices.ContainsFunc(homes, func(g protocol.GroupID) bool { return !p.majorityOf(g, heard) }) {
+		return nil
+	}
+	return homes
 }
 
 // hasNewsFor reports whether an acceptor needs the latest post for more than its count. One that does not list our parts

@@ -83,7 +83,10 @@ func (p *Participant) unsavedIn(g protocol.GroupID) (unsaved []protocol.Acceptor
 	}
 	for m := range protocol.Member(size) {
 		a := g.Acceptor(m)
-		saved := slices.Contains(p.Online, a) && slices.ContainsFunc(s.boards[a].Marks, serves)
+		// A later offer, even to our own store, takes the place of our confirmation.
+		bound := p.claim.answers[a].Binding
+		named := bound.Confirmed && bound.Store == p.claim.Store
+		saved := named && slices.Contains(p.Online, a) && slices.ContainsFunc(s.boards[a].Marks, serves)
 		if !saved || !identity.VouchesForNames(size, s.boards[a].NewDisk) {
 			unsaved = append(unsaved, a)
 		}

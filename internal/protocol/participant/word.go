@@ -58,7 +58,7 @@ func (p *Participant) giveUpEpochs(view identity.View, first bool) {
 	switch asking := s.own.State == protocol.Asking; {
 	case first:
 		s.own.GivenUp = s.own.GivenUp.Union(protocol.PastBelow(s.current))
-	case asking && p.everyGroupHasListed():
+	case asking && p.everyGroupHas(s.hasListedWhole):
 		s.own.GivenUp = past.InSeriesOf(s.current) // so the marks are short again once the acceptors have dropped the rest
 	case asking:
 		s.own.GivenUp = past
@@ -75,11 +75,12 @@ func (p *Participant) isFirstOnAWord(view identity.View) bool {
 // enoughHaveListed reports whether a newcomer may go on. A word waits for every group, since it gives up only the epochs that
 // it has been told of, and any other could stop the service again for the same loss.
 func (p *Participant) enoughHaveListed(view identity.View) bool {
-	return p.anyMajority(p.sharing.hasListed) && (!p.isFirstOnAWord(view) || p.everyGroupHasListed())
+	return p.anyMajority(p.sharing.hasListed) && (!p.isFirstOnAWord(view) || p.everyGroupHas(p.sharing.hasListed))
 }
 
-func (p *Participant) everyGroupHasListed() bool {
-	_, found := p.uncheckedGroup(func(g protocol.GroupID) bool { return p.majorityOf(g, p.sharing.hasListed) })
+// everyGroupHas reports whether a majority of each group has given a list of some kind.
+func (p *Participant) everyGroupHas(listed func(protocol.AcceptorID) bool) bool {
+	_, found := p.uncheckedGroup(func(g protocol.GroupID) bool { return p.majorityOf(g, listed) })
 	return !found
 }
 
