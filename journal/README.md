@@ -52,6 +52,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [xa-cost](xa-cost.md): the round trips, flushes and CPU of a part in MariaDB and MySQL, and why the targets were missed.
 - [checking-a-store](checking-a-store.md): A store may finish after one group's check, and begin only after every group's.
 - [keys-after-a-restore](keys-after-a-restore.md): Why a restored store holds its keys and its floors until it has been listed.
+- [who-has-the-record](who-has-the-record.md): Only a disk that has been handed the whole record counts in that check, and a newcomer waits for it unless a ballot needs it.
 - [whole-books](whole-books.md): Listing what a restored store lacks, repairing each part once, and keeping a lost key from committing again.
 - [store-identity](store-identity.md): Every part names its cluster, and only an operator lets a store go back in time.
 - [a-first-start-needs-only-a-majority](a-first-start-needs-only-a-majority.md): Why no design both serves a new service beside a bare majority and refuses every second store.
@@ -168,7 +169,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [own-machines](own-machines.md): What limits the main job when services have machines and disks of their own.
 - [four-groups](four-groups.md): Whether the rate grows with the number of groups.
 - [groups-and-the-wait-on-separate-machines](groups-and-the-wait-on-separate-machines.md): Four groups beside the sum of each alone, and the wait beside two-phase commit.
-- [home-groups](home-groups.md): A store posts its counts to one group, so that little grows with processes times acceptors.
+- [home-groups](home-groups.md): A store posts its counts to its home groups, so that little grows with processes times acceptors.
 - [coordinators-in-a-crowd](coordinators-in-a-crowd.md): Where refused work goes, and when a restarted acceptor takes new work.
 - [runs-at-126a4212](runs-at-126a4212.md): Every run behind the results of that commit, beside `28b0bb78`, and what got worse.
 - [runs-at-35083f81](runs-at-35083f81.md): Every run of the other loads and the stores at that commit, and the collapse of `fleet`.

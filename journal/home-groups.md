@@ -1,5 +1,7 @@
 # A store's counts go to one group
 
+A store now has two homes, since one could be [lost with its count](bugs/lead-28004-a-count-was-lost-with-its-home.md). The figures here are for one.
+
 ## The problem
 
 A process at work raises its mark each second. It posted that to every acceptor, and each sent every replica a board in return. That is about 12 packets a second in each session, whatever the load, so it grew with processes times acceptors.

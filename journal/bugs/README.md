@@ -581,7 +581,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [outside-1010](outside-1010-only-a-names-first-address.md) | Only the first address of an acceptor's name is dialled | fixed |
 | [outside-1011](outside-1011-a-cut-off-leader-lost-an-event.md) | An event was lost when the leader of its stream was cut off | fixed |
 | [outside-1012](outside-1012-no-cache-of-descriptions.md) | With pgx's `description_cache_capacity=0`, the service never served | fixed |
-| [part-1101](part-1101-a-waiting-backup-displaces-its-original.md) | A backup that waits for its check displaces its original | open |
+| [part-1101](part-1101-a-waiting-backup-displaces-its-original.md) | A backup that waits for its check displaces its original | fixed |
 | [part-1102](part-1102-updates-before-the-word-reuse-indexes.md) | Updates between a restore and its word reuse indexes of the ledger | fixed |
 | [read-1](read-1-one-caller-withdraws-all.md) | One caller that gave up on a survey withdrew everybody's question | fixed |
 | [read-2](read-2-two-copies-beside-two-groups.md) | Two copies of a store each worked beside one group | fixed |
@@ -902,7 +902,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [sql-5104](sql-5104-a-plain-pools-relay-counts-only-leases.md) | A relay of a pool from `sql.Open` takes another service's events, although the fence shows two services | fixed |
 | [check-5001](check-5001-the-labs-stores-had-one-identity.md) | An acceptor's restart swamped services whose stores have one identity | fixed |
 | [lang-5101](lang-5101-prismas-arguments-were-read-late.md) | Prisma's arguments were read a turn late | fixed |
-| [record-5201](record-5201-a-step-took-a-lone-new-disks-word.md) | `Run` called a service invalid while only a new disk served | partly open |
+| [record-5201](record-5201-a-step-took-a-lone-new-disks-word.md) | `Run` called a service invalid while only a new disk served | fixed |
 | [record-7001](record-7001-a-slow-mysql-keeps-locks.md) | While an odd group's acceptor is away, a MySQL with slow commits keeps locks for eight seconds | open |
 | [shard-5201](shard-5201-a-word-missed-the-current-epoch.md) | A store that is restored within two seconds of its last commit can need a second word | fixed |
 | [core-5301](core-5301-short-sessions-get-no-floors.md) | While a neighbour is down, short sessions get no floors | fixed |
@@ -1001,13 +1001,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [record-14001](record-14001-a-twins-commit-was-called-lost.md) | After a restore, a twin's new commit was called lost | fixed |
 | [record-14002](record-14002-lost-fails-beside-a-loaded-mysql.md) | `keelwright lost` can fail while its MySQL service is under load | open |
 | [sql-17001](sql-17001-a-dead-replicas-aborts-waited-for-maintenance.md) | In MariaDB, a dead replica's aborted parts stayed held while its tables were optimized | open |
-| [seeds-17002](seeds-17002-a-restored-store-was-served.md) | One group admits a backup that only another can turn away | open |
+| [seeds-17002](seeds-17002-a-restored-store-was-served.md) | One group admits a backup that only another can turn away | fixed |
 | [seeds-17003](seeds-17003-an-unchecked-store-denied-a-commit.md) | A store denied a commit before its check had ended | fixed |
 | [core-17004](core-17004-a-full-acceptor-is-sent-its-backlog-again.md) | A full acceptor is sent its backlog again in every round trip | fixed |
 | [disk-17005](disk-17005-a-quiet-archive-kept-dropped-lists.md) | A quiet archive kept lists that were dropped during their compaction | fixed |
 | [core-17006](core-17006-an-old-profile-knows-only-the-first-group.md) | A service whose profile lists only a dead group keeps the other groups' locks | open |
 | [core-17007](core-17007-an-outdated-mark-stopped-a-replica.md) | A replica that had heard of an accepted loss could still stop for its earlier mark | fixed |
-| [seeds-17008](seeds-17008-a-thiefs-offer-hid-a-stores-name.md) | A thief's offer kept a store's name from being saved, and the store began work | open |
+| [seeds-17008](seeds-17008-a-thiefs-offer-hid-a-stores-name.md) | A thief's offer kept a store's name from being saved, and the store began work | fixed |
 | [lead-28009](lead-28009-a-directory-that-could-not-be-locked.md) | Where `flock` failed, a second `Open` destroyed an embedded store | fixed |
 | [core-20001](core-20001-moved-machines-locked-out-every-new-process.md) | Machines that had moved between seats twice locked out every process that started | fixed |
 | [spec-27004](spec-27004-java-read-a-joined-form-differently.md) | Java committed garbled text from a joined form in Shift_JIS, Big5 or GBK | fixed |
@@ -1095,3 +1095,12 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [old-29](old-29-bystanders-of-a-slow-service-failed.md) | Over 1% of a slow service's bystanders failed | open |
 | [old-30](old-30-one-acceptor-coordinates-a-crowd.md) | With hundreds of busy processes, one acceptor coordinates everything | open |
 | [old-31](old-31-a-sudden-load-multiplies-the-packets.md) | With thousands of SQL replicas, a sudden load multiplies the packets | open |
+| [lead-28001](lead-28001-a-late-layout-hid-a-group.md) | A service whose layout was late served a backup, and a key committed twice | fixed |
+| [lead-28002](lead-28002-a-regained-seat-forgot-a-commit.md) | Machines that got their seats back from spares had forgotten a commit, and a key committed twice | fixed |
+| [lead-28003](lead-28003-an-empty-disk-counted-in-a-check.md) | An empty disk counted in a store's check, and a key committed twice | fixed |
+| [lead-28004](lead-28004-a-count-was-lost-with-its-home.md) | After one group of two had lost its disks, a backup that lacked confirmed SQL was called whole | fixed |
+| [core-20002](core-20002-a-new-disk-forgot-a-service.md) | After one lost disk and an `add`, a service that was only down was called invalid | fixed |
+| [user-25007](user-25007-status-hid-a-refused-store.md) | `status` said that a service whose store was refused had been away | fixed |
+| [check-35001](check-35001-a-new-disk-was-informed-too-soon.md) | A new disk said that it was informed before it had the uncovered commits | fixed |
+| [check-35002](check-35002-old-disks-in-turn-lost-a-commit.md) | Old disks in turn lost a stopped service's last commit | fixed |
+| [check-35003](check-35003-an-active-group-passes-for-joining.md) | A group that the others know only as joining is not checked | open |

@@ -1,6 +1,6 @@
 # seeds-17002. One group admits a backup that only another can turn away
 
-**Open.** It is a case of [part-1101](part-1101-a-waiting-backup-displaces-its-original.md). It was first listed as a wrong answer, but the store gets no new work and calls no key free.
+**Fixed,** by none of the options below: [a newcomer now waits for every group, unless a ballot needs it](../who-has-the-record.md#a-newcomer-waits-unless-a-ballot-needs-it). The rest of this page is from before that. It is a case of [part-1101](part-1101-a-waiting-backup-displaces-its-original.md). It was first listed as a wrong answer, but the store gets no new work and calls no key free.
 
 **How it showed.** One of 20,040 fresh seeds broke the simulator's rule that a store which has lost a commit is not admitted in its first second. `go run ./cmd/keelwright-lab sim --seed 23094000095 -v` replays it at `eeac4438`, and `a8d63392` fails in the same way.
 
@@ -38,4 +38,4 @@ The likeness to [seed 23071000690](../test-runs.md#62500-fresh-seeds-at-b633fa1b
 
 **It did allow wrong answers.** Such a store told `Await` that a part was lost, and could deny a copy of a key. That was [seeds-17003](seeds-17003-an-unchecked-store-denied-a-commit.md), which is fixed.
 
-**Tests.** `TestABackupIsNotAdmittedBeforeTheGroupWithItsLostCommitHasAnswered`, whose two cases are expected to fail. `TestABackupThatOneGroupHasAdmittedDoesNoWorkAndIsStopped` bounds the harm.
+**Tests.** `TestABackupIsNotAdmittedBeforeTheGroupWithItsLostCommitHasAnswered`, and the planted bug `newcomer-takes-over-unchecked`. `TestABackupThatOneGroupHasAdmittedDoesNoWorkAndIsStopped` is of a backup that a ballot has needed.
