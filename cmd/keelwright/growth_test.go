@@ -132,6 +132,24 @@ func TestAMistypedAdditionIsCalledOff(t *testing.T) {
 	s.ok(revoke, "saved by acceptors 0.")
 }
 
+// ops-22011. The control is the group's second loss, which leaves it no majority.
+func TestAnOlderCopyOfTheAuthorityRevokesWhileAMemberOfANewerGroupIsDown(t *testing.T) {
+	c := newFleet(t, 1)
+	if err := os.WriteFile(filepath.Join(c.dir, "backup.toml"), must(os.ReadFile(filepath.Join(c.dir, "c/authority.toml"))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	add := "add c --acceptors " + strings.Join(c.spare[:3], ",")
+	c.interrupt(add, "starting")
+	for id := 16; id < 19; id++ {
+		c.serve(id, "")
+	}
+	c.ok(add, "is taking transactions")
+	c.kill(18)
+	c.ok("revoke service/yard --authority backup.toml", "saved by acceptors 0, 16, 17")
+	c.kill(17)
+	c.fails("revoke service/vessel --authority backup.toml", "no majority of group 1")
+}
+
 func TestStatusFailsUnlessAnActiveGroupServes(t *testing.T) {
 	s := newShell(t)
 	s.found(1)

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
@@ -96,7 +97,7 @@ func (o Operator) tell(ctx context.Context, a *config.Authority) (Publication, e
 			continue
 		}
 		p.Behind = append(p.Behind, answer.Acceptor)
-		if behind[answer.Group()]++; !majorityWithout(a, answer.Group(), behind[answer.Group()]) {
+		if behind[answer.Group()]++; !majorityWithout(a, views, answer.Group(), behind[answer.Group()]) {
 			why := cmp.Or(answer.Error, "it has another list")
 			err = fmt.Errorf("the change is signed, but no majority of group %d has saved it: run this again (acceptor %d: %s)", answer.Group(), answer.Acceptor, why)
 		}
@@ -104,7 +105,12 @@ func (o Operator) tell(ctx context.Context, a *config.Authority) (Publication, e
 	return p, err
 }
 
-// majorityWithout reports whether a group has a majority without some of its members.
-func majorityWithout(a *config.Authority, g protocol.GroupID, members int) bool {
-	return a.SizeOf(g)-members >= quorum.Majority(a.SizeOf(g))
+// majorityWithout reports whether a group has a majority without some of its members. An older copy of the authority
+// may not know the group, but every member that the others have told of has been asked.
+func majorityWithout(a *config.Authority, asked []admin.Answer[admin.Trust], g protocol.GroupID, members int) bool {
+	size := a.SizeOf(g)
+	if size == 0 {
+		size = len(slices.DeleteFunc(slices.Clone(asked), func(answer admin.Answer[admin.Trust]) bool { return answer.Group() != g }))
+	}
+	return size-members >= quorum.Majority(size)
 }

@@ -52,7 +52,7 @@ func (o Operator) FinishRotation(ctx context.Context, force bool) (issuing pki.K
 func (l Ledger) checkMajorities(a *config.Authority) error {
 	silent := map[protocol.GroupID]int{}
 	for _, answer := range admin.Silent(l.Views) {
-		if silent[answer.Group()]++; !majorityWithout(a, answer.Group(), silent[answer.Group()]) {
+		if silent[answer.Group()]++; !majorityWithout(a, l.Views, answer.Group(), silent[answer.Group()]) {
 			return fmt.Errorf("nothing was changed, since no majority of group %d answers: run this again (acceptor %d: %s)", answer.Group(), answer.Acceptor, answer.Error)
 		}
 	}
