@@ -3,13 +3,19 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
@@ -245,6 +251,51 @@ func TestASparesCredentialTakesNoSeatThatWasNotGiven(t *testing.T) {
 	}
 	if _, err := keelwright.Dial(c.ctx, spare.Path()); err == nil {
 		t.Error("a spare's profile may be a client's")
+	}
+}
+
+// core-20005.
+func TestASpareWhoseDiskIsFullTakesNoSeatUntilItHasRoom(t *testing.T) {
+	c := newFleetWith(t, 4, "--spare-after 2s")
+	c.ok("issue spare " + c.spare[0] + withAuthority)
+	var fullFor atomic.Value // the names of the files that cannot be written
+	var refusals atomic.Int32
+	fullFor.Store(regexp.MustCompile("^$"))
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && fullFor.Load().(*regexp.Regexp).MatchString(filepath.Base(op.Path)) {
+			refusals.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	ctx, stop := context.WithCancel(c.ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if err := server.Run(ctx, must(config.Load(filepath.Join(c.dir, "c/spare-0-0/acceptor.toml"))), server.Options{FS: disk, Logger: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Errorf("the spare exits: %v", err)
+		}
+	}()
+	defer func() { stop(); <-ended }()
+	const waits = "spare-0-0 waits for a seat"
+	c.eventually(fleetStatus, waits)
+
+	fullFor.Store(regexp.MustCompile("."))
+	for end := time.Now().Add(30 * time.Second); strings.Contains(c.ok(fleetStatus), waits); time.Sleep(250 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("a spare whose disk is full still offers itself")
+		}
+	}
+	c.kill(0)
+	c.eventually(fleetStatus+" --timeout 1s", "The seat of acceptor 0 is empty, and no spare waits")
+
+	// There is room for its trial, and so it is given the seat, but there is none for the files of a member.
+	fullFor.Store(regexp.MustCompile("^[^st]"))
+	for refusals.Store(0); refusals.Load() < 3 && !t.Failed() && c.ctx.Err() == nil; {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if fullFor.Store(regexp.MustCompile("^$")); !t.Failed() {
+		c.awaitSeat(0, "spare-0-0")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/keelwright/keelwright/internal/admin"
@@ -154,10 +155,21 @@ func Run(ctx context.Context, p *config.Profile, opts Options) error {
 	for err == nil {
 		if st.Waiting {
 			dir.p = p
-			if st, err = awaitSeat(ctx, dir, st, opts); err != nil || ctx.Err() != nil {
+			if st, err = awaitSeat(ctx, dir, st, opts); err != nil && st.Waiting || ctx.Err() != nil {
 				return err
 			}
-			err = dir.takeSeat(p, st)
+			if err == nil {
+				err = dir.takeSeat(p, st)
+			}
+			if errors.As(err, new(syscall.Errno)) {
+				opts.Logger.Warn("the disk does not work, so this machine cannot take its seat yet", "dir", dir.path, "err", err)
+				select {
+				case <-ctx.Done():
+				case <-time.After(diskRetryInterval):
+				}
+				st.Waiting, err = true, nil
+				continue
+			}
 		} else {
 			dir.p, err = st.profile(p)
 		}
@@ -170,8 +182,7 @@ func Run(ctx context.Context, p *config.Profile, opts Options) error {
 			return err
 		}
 		opts.Logger.Warn("the group has given this machine's seat to a spare, so it is a spare now", "acceptor", dir.p.Identity.Acceptor)
-		st.Waiting, st.Groups = true, admin.GroupsOf(lost.layout)
-		err = dir.saveStanding(st)
+		st.Waiting, st.Groups, err = true, admin.GroupsOf(lost.layout), nil // which it saves before its first offer
 	}
 	return err
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -21,7 +23,7 @@ func (s *server) watchSpace(st *state, archiveBytes func() uint64) func() error 
 		if err != nil || usage.TotalBytes == 0 {
 			return nil // the disk may work all the same
 		}
-		spare := int64(usage.AvailBytes) - int64(min(reserveBytes, usage.TotalBytes/10)+archiveBytes()/3)
+		spare := int64(usage.AvailBytes) - int64(reserveOf(usage)+archiveBytes()/3)
 		s.spareBytes.Store(&spare)
 		low := spare < 0
 		if low == wasLow {
@@ -39,3 +41,5 @@ func (s *server) watchSpace(st *state, archiveBytes func() uint64) func() error 
 		return err
 	}
 }
+
+func reserveOf(usage vfs.DiskUsage) uint64 { return min(reserveBytes, usage.TotalBytes/10) }

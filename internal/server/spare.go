@@ -21,6 +21,9 @@ import (
 // unheardWait is how long a spare goes without any member's answer before it says so.
 const unheardWait = 3 * time.Second
 
+// diskTrialInterval is how often a spare tries its disk, which it has no other use for.
+const diskTrialInterval = 2 * time.Second
+
 // A spare is a machine that waits for a seat.
 type spare struct {
 	Options
@@ -30,6 +33,9 @@ type spare struct {
 
 	heardAt  atomic.Int64      // when a member last answered, in Unix nanoseconds
 	reported map[uint16]string // the last complaint about each member
+
+	triedAt   time.Time
+	diskFault error // at that trial
 }
 
 // awaitSeat returns once the group has given the machine a seat, or ctx has ended.
@@ -78,12 +84,17 @@ func (s *spare) offer(ctx context.Context) error {
 	ticker, began := time.NewTicker(acceptor.OfferInterval), time.Now()
 	defer ticker.Stop()
 	answers := make(chan admin.Answer[admin.Prospect])
-	for suitor.Offer(ctx, answers); s.Waiting; {
+	offer := func() {
+		if s.hasWorkingDisk() {
+			suitor.Offer(ctx, answers)
+		}
+	}
+	for offer(); s.Waiting; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			suitor.Offer(ctx, answers)
+			offer()
 		case a := <-answers:
 			if a.View == nil {
 				s.noteFailure(a, time.Since(began) >= unheardWait)
@@ -93,6 +104,25 @@ func (s *spare) offer(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasWorkingDisk reports whether the machine could serve. Otherwise it would leave its seat empty, and to even out the
+// zones the group may have taken that from one that can.
+func (s *spare) hasWorkingDisk() bool {
+	if s.diskFault == nil && time.Since(s.triedAt) < diskTrialInterval {
+		return true
+	}
+	err := s.dir.saveStanding(s.standing)
+	if usage, unknown := s.dir.fs.GetDiskUsage(s.dir.path); err == nil && unknown == nil && usage.AvailBytes < reserveOf(usage) {
+		err = fmt.Errorf("only %d bytes are free", usage.AvailBytes)
+	}
+	if err != nil && s.diskFault == nil {
+		s.Logger.Error("the disk is failing or nearly full; this spare takes no seat until that is mended", "dir", s.dir.path, "err", err)
+	} else if err == nil && s.diskFault != nil {
+		s.Logger.Info("the disk works again", "dir", s.dir.path)
+	}
+	s.triedAt, s.diskFault = time.Now(), err
+	return err == nil
 }
 
 // consider takes in a member's answer. told is what all of them have said.

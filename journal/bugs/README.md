@@ -1105,3 +1105,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-35002](check-35002-old-disks-in-turn-lost-a-commit.md) | Old disks in turn lost a stopped service's last commit | fixed |
 | [check-35003](check-35003-an-active-group-passes-for-joining.md) | A group that the others know only as joining is not checked | open |
 | [ops-22011](ops-22011-an-older-authority-did-not-know-a-groups-size.md) | A revocation from an older copy of the authority failed while one newer acceptor was down | fixed |
+| [core-20005](core-20005-a-spare-with-a-full-disk-took-a-seat.md) | A spare whose disk was full was given a seat, and then exited | fixed |
