@@ -52,5 +52,5 @@ The rule hid three older planted bugs from the tests that had caught them, since
 ## What stays
 
 - A transaction that began before the half second was over still needs all its services, as when an acceptor and a service die together. No rule for three avoids that.
-- A member whose disk hangs is not left out. Slow disks take turns at that, and each turn would open two series.
+- A member whose disk hangs is left out only after ten seconds ([core-20003](bugs/core-20003-a-hung-disk-was-never-left-out.md)). Slow disks take turns at shorter waits, and each turn would open two series.
 - No epoch closes without the member ([limit-25](bugs/limit-25-nothing-is-pruned-while-a-member-is-away.md)). The two that a series includes could close one, but if one of them then died and the third returned, that majority could not decide.

@@ -3,6 +3,8 @@ package protocol_test
 import (
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // startWithoutC returns a rig whose open series leave out C, which has been cut off for a while.
@@ -31,6 +33,81 @@ func TestAServiceThatDiesWhileAMemberStaysAwayKeepsNoOthersLocks(t *testing.T) {
 		r.run(time.Second)
 		r.require("port discards t1")
 	}
+}
+
+// requireNoLocksKeptForADeadService has vessel die before it hears of t1.
+func (r *rig) requireNoLocksKeptForADeadService() {
+	r.delay("vessel", "Prepare")
+	r.submit("A")
+	r.down("vessel")
+	r.lose()
+	r.run(5 * time.Second)
+	r.require("port discards t1")
+}
+
+// hangC stops C's syncs, and gives it something to sync.
+func (r *rig) hangC() {
+	r.process("C").stalled = true
+	m := protocol.Submit{Nonce: protocol.Nonce{1}, Ops: []protocol.Op{{Service: "port"}}}
+	m.ID = protocol.Mint(r.process("A").acceptor().Status().Notice.Epoch, m.Nonce, m.Ops)
+	r.names[m.ID] = "t0"
+	r.call(m)
+}
+
+// core-20003.
+func TestAServiceThatDiesWhileAMembersDiskHangsKeepsNoOthersLocks(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{3, 5} {
+		r := startRig(t, rigSetup{members: members})
+		r.hangC()
+		r.run(12 * time.Second)
+		series := r.process("A").acceptor().Status().Notice.Epoch.Series
+		if r.requireNoLocksKeptForADeadService(); r.process("A").acceptor().Status().Notice.Epoch.Series != series {
+			t.Error("new series keep being opened while the disk hangs")
+		}
+	}
+}
+
+// Once C's disk works again, A and C must be able to commit in ballot 0.
+func TestAMemberWhoseDiskHungIsTakenBack(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, rigSetup{})
+	r.hangC()
+	r.run(12 * time.Second)
+	r.process("C").stalled = false
+	r.run(time.Second)
+	r.delay("B", "Phase2a")
+	r.delay("port vessel", "Inquiry")
+	r.submit("A")
+	r.run(time.Second)
+	r.require("client is told t1 committed")
+}
+
+func TestAMemberIsLeftOutHalfASecondAfterItsDiskIsSeenToHang(t *testing.T) {
+	withOpenBug(t, "core-20003", "it is cut off instead", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		if r.hangC(); isControl {
+			r.isolate("C")
+		}
+		r.run(3 * time.Second)
+		r.requireNoLocksKeptForADeadService()
+	})
+}
+
+func TestAMemberThatHasKeptRestartingIsLeftOutAfterHalfASecond(t *testing.T) {
+	withOpenBug(t, "core-20004", "it has not", func(t *testing.T, isControl bool) {
+		r := startRig(t, rigSetup{})
+		r.run(6 * time.Second) // so that no series is earned back in the middle
+		for i := 0; i < 7 && !isControl; i++ {
+			r.down("C")
+			r.up("C")
+			r.run(500 * time.Millisecond)
+		}
+		r.run(2 * time.Second)
+		r.down("C")
+		r.run(1100 * time.Millisecond)
+		r.requireNoLocksKeptForADeadService()
+	})
 }
 
 // If A and C could commit in ballot 0, A's snapshot would leave B no trace of it.

@@ -29,12 +29,17 @@ func (mt *minter) absentees() (set protocol.Members) {
 			set.Add(i)
 		}
 	}
+	// A member whose disk hangs goes on talking, and casts no vote. Slow disks do not last for hungOutage, so they take no turns.
+	if hung := mt.peers.hungMembers() &^ (1 << mt.cfg.Self); hung != 0 && mt.peers.isMajority(mt.peers.reachableMembers()&^hung) {
+		set |= hung & mt.peers.reachableMembers()
+	}
 	return set
 }
 
 // leavesOutTheWrongMembers reports whether one has come back since a series opened, or another has gone.
 func (mt *minter) leavesOutTheWrongMembers(s *series) bool {
-	return s.LeftOut&mt.peers.reachableMembers() != 0 || mt.absentees()&^s.LeftOut != 0
+	absent := mt.absentees()
+	return s.LeftOut&mt.peers.reachableMembers()&^absent != 0 || absent&^s.LeftOut != 0
 }
 
 // mayTellLearners reports whether our acceptance in ballot 0 counts for those who know nothing of the series.
