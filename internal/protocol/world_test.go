@@ -18,6 +18,7 @@ type world struct {
 	size      int
 	epochs    acceptor.EpochConfig
 	queueing  time.Duration // added to the round trip that they are told
+	behind    time.Duration // how long they are told that every link has been queueing
 	distance  time.Duration // what the machines are told of every link
 	services  []string
 	processes []*process
@@ -78,7 +79,7 @@ func (f filter) matches(d delivery) bool {
 func (p *process) RoundTrip(protocol.Peer) time.Duration { return time.Millisecond + p.world.queueing }
 func (p *process) Distance(protocol.Peer) time.Duration  { return p.world.distance }
 
-func (p *process) Behind(protocol.Time, protocol.Peer) time.Duration { return 0 }
+func (p *process) Behind(protocol.Time, protocol.Peer) time.Duration { return p.world.behind }
 
 func (p *process) Send(to protocol.Peer, m protocol.Message) {
 	i := slices.IndexFunc(p.links, func(l *link) bool { return l.peer == to })

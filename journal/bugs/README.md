@@ -1108,3 +1108,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [core-20005](core-20005-a-spare-with-a-full-disk-took-a-seat.md) | A spare whose disk was full was given a seat, and then exited | fixed |
 | [core-20003](core-20003-a-hung-disk-was-never-left-out.md) | In an odd group, a member whose disk hung was never left out | open, for eleven seconds |
 | [core-20004](core-20004-restarts-delay-leaving-out.md) | After a few restarts, an absent member is left out after 1.5 s and not half a second | open |
+| [load-24002](load-24002-shown-parts-keep-a-queue-going.md) | Where parts are shown, a short blackout cuts the rate for as long as the load lasts | open |
+| [load-24003](load-24003-large-payloads-delay-outcomes.md) | A burst of large payloads keeps locks for over five seconds | open |
+| [load-24004](load-24004-listed-parts-collapse-with-no-fault.md) | With six acceptors and listed parts, the main job collapses with no fault | open |
