@@ -150,6 +150,7 @@ func (c *Call) Service() string { return c.service }
 func (c *Call) End(err error) (api.Receipts, error) {
 	defer c.stop()
 	reply := c.exit(steps.Reply{}, err)
+	c.entered.NameIn(&reply)
 	if err == nil && reply.Failure != nil {
 		err = api.NewStepError(reply.Failure)
 	}

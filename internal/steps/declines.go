@@ -13,21 +13,28 @@ import (
 
 const declinedFurtherOn = "a handler's call of it was declined, and it had other work in the transaction"
 
-// A Mark is how many declines a [Tally] had when a call began. That call may have work where those were declined.
-type Mark int
+// A Mark is how many declines and receipts a [Tally] had when a call began. That call may have work where later ones were
+// declined, and it builds on the work of those receipts.
+type Mark struct{ declines, receipts int }
 
 // Mark is for a call that begins now.
-func (t *Tally) Mark() Mark { return Mark(len(t.Declines)) }
+func (t *Tally) Mark() Mark { return Mark{len(t.Declines), len(t.Receipts)} }
 
 // addDeclines comes before the reply's receipts are added. A decline and a call that overlap may have come in
 // either order, so they count as the order that ends the try.
 func (t *Tally) addDeclines(began Mark, r Reply) {
-	t.failIfBeside(t.Declines[min(int(began), len(t.Declines)):], r.Receipts) // a scope that has closed has a new tally
+	t.failIfBeside(t.Declines[min(began.declines, len(t.Declines)):], r.Receipts) // a scope that has closed has a new tally
 	earlier := len(t.Declines)
-	if t.Declines = append(t.Declines, r.Declines...); r.Failure != nil && !r.Fatal {
-		t.Declines = append(t.Declines, r.Failure)
-	}
+	t.Declines = append(t.Declines, r.declines()...)
 	t.failIfBeside(t.Declines[earlier:], t.Receipts)
+}
+
+// declines returns those that a process has let pass, with the call's own.
+func (r Reply) declines() []*protocol.Why {
+	if r.Failure == nil || r.Fatal {
+		return r.Declines
+	}
+	return append(slices.Clip(r.Declines), r.Failure)
 }
 
 // failIfBeside ends the try if a service has declined a call, and has other work.

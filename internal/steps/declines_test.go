@@ -31,3 +31,31 @@ func TestADeclineAtOneShardEndsATryWithWorkAtAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestANoFromAProcessThatLacksAnEarlierCallIsAConflict(t *testing.T) {
+	work := Reply{Receipts: []Receipt{{"billing.shard-1", 1, 1, 1}}}
+	why := func(cause protocol.Cause, service string) *protocol.Why {
+		return &protocol.Why{Cause: cause, Service: service}
+	}
+	declined, failed := why(protocol.Declined, "billing.shard-1"), why(protocol.Failed, "billing.shard-1")
+	for name, c := range map[string]struct {
+		no                Reply
+		after, overlapped protocol.Cause
+	}{
+		"a decline":                 {Reply{Failure: declined}, protocol.Conflict, protocol.Declined},
+		"a decline further on":      {Reply{Declines: []*protocol.Why{declined}}, protocol.Conflict, protocol.Declined},
+		"an error in other work":    {Reply{Failure: failed, Fatal: true, Receipts: []Receipt{{"billing.shard-1", 2, 2, 1}}}, protocol.Conflict, protocol.Conflict},
+		"an error in the same work": {Reply{Failure: failed, Fatal: true, Receipts: []Receipt{{"billing.shard-1", 1, 1, 2}}}, protocol.Failed, protocol.Failed},
+		"another shard's decline":   {Reply{Failure: why(protocol.Declined, "billing.shard-2")}, protocol.Declined, protocol.Declined},
+	} {
+		var after, overlapped Tally
+		after.Add(work)
+		after.Add(c.no)
+		began := overlapped.Mark()
+		overlapped.Add(work)
+		overlapped.AddSince(began, c.no)
+		if after.Failure.Cause != c.after || overlapped.Failure.Cause != c.overlapped {
+			t.Errorf("%s gave %v after the work, and %v during it", name, after.Failure, overlapped.Failure)
+		}
+	}
+}

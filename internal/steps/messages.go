@@ -14,7 +14,8 @@ type Name [16]byte
 // call opens it again, the result may differ, and so does the opening. It is never 0.
 type Opening uint64
 
-// A Receipt says that a call has succeeded, and where its effects are held.
+// A Receipt says that a call has succeeded, and where its effects are held. In a reply that is fatal, it may
+// only say in which work a joined call has failed.
 type Receipt struct {
 	Service string
 	Replica protocol.Replica

@@ -21,6 +21,7 @@ func (t *Tally) Add(r Reply) { t.AddSince(t.Mark(), r) }
 
 // AddSince takes in the reply to a call that began at a mark.
 func (t *Tally) AddSince(began Mark, r Reply) {
+	t.failIfLost(began, r) // first, since whatever a handler said without the try's earlier work is no answer
 	if r.Fatal {
 		t.Fail(r.Failure)
 	}
@@ -28,12 +29,29 @@ func (t *Tally) AddSince(began Mark, r Reply) {
 	t.addDeclines(began, r)
 	t.Conflict = t.Conflict || r.Conflict
 	for _, x := range r.Receipts {
-		if first, ok := t.Find(x.Service); ok && first.Opening != x.Opening {
-			t.Fail(WhyEnded(x.Service))
-		}
+		t.failIfReopened(x) // the reply itself may have two openings
 		if !slices.Contains(t.Receipts, x) {
 			t.Receipts = append(t.Receipts, x)
 		}
+	}
+}
+
+// failIfLost ends the try as a conflict if a call has run in other work than the try had at its service. A step says
+// which work it builds on, and is turned away without it. A joined call does not, so only its reply shows that.
+func (t *Tally) failIfLost(began Mark, r Reply) {
+	for _, x := range r.Receipts {
+		t.failIfReopened(x)
+	}
+	for _, why := range r.declines() { // each is from a process that had run no other call
+		if slices.ContainsFunc(t.Receipts[:min(began.receipts, len(t.Receipts))], func(x Receipt) bool { return x.Service == why.Service }) {
+			t.Fail(WhyEnded(why.Service))
+		}
+	}
+}
+
+func (t *Tally) failIfReopened(x Receipt) {
+	if first, ok := t.Find(x.Service); ok && first.Opening != x.Opening {
+		t.Fail(WhyEnded(x.Service))
 	}
 }
 

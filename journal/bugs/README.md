@@ -1111,3 +1111,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [load-24002](load-24002-shown-parts-keep-a-queue-going.md) | Where parts are shown, a short blackout cuts the rate for as long as the load lasts | open |
 | [load-24003](load-24003-large-payloads-delay-outcomes.md) | A burst of large payloads keeps locks for over five seconds | open |
 | [load-24004](load-24004-listed-parts-collapse-with-no-fault.md) | With six acceptors and listed parts, the main job collapses with no fault | open |
+| [conn-21007](conn-21007-a-no-from-lost-work-was-final.md) | A joined handler that lacked the try's earlier work had the last word | fixed |
