@@ -45,7 +45,7 @@ Only new code that changes the role or the search path makes a conflict. The arg
 We had guessed that a session would miss the thin path for a twentieth of the time. But the server clears its counts once a second, and a lent session has only a few loans in that time.
 In a profile with it, at 42 bookings a second, the table of locks still took 3% of all the CPU, the list of sessions 3%, and planning 3%. The agents and the services took 59%. It is removed.
 
-**What is left open.** The server shows a migration's commit a moment before it tells other sessions to drop their entries. A whole reading and the start of a part would have to fit in that moment, and the migration must be one that removes such code.
+**What is left open.** The server shows a migration's commit a moment before it tells other sessions to drop their entries. A whole reading and the start of a part would have to fit in that moment, and the migration must be one that removes such code. It was later shown, and closed: see [lead-28010](bugs/lead-28010-the-thin-path-missed-a-stalled-migration.md).
 A shard's vote reads the catalog for its guards, so its work does not take the thin path.
 
 ## What was kept

@@ -1112,3 +1112,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [load-24003](load-24003-large-payloads-delay-outcomes.md) | A burst of large payloads keeps locks for over five seconds | open |
 | [load-24004](load-24004-listed-parts-collapse-with-no-fault.md) | With six acceptors and listed parts, the main job collapses with no fault | open |
 | [conn-21007](conn-21007-a-no-from-lost-work-was-final.md) | A joined handler that lacked the try's earlier work had the last word | fixed |
+| [lead-28010](lead-28010-the-thin-path-missed-a-stalled-migration.md) | PostgreSQL's thin path missed a migration that stalled in its commit | fixed |

@@ -19,6 +19,9 @@ import (
 // it counts the blocks that it reads to fill them. If it has read none since before a reading began, then all that it
 // has run is in that reading. This also holds for code that comes and goes, and depends on no clock of the server's.
 //
+// The server shows a migration's commit a moment before it tells the sessions to drop anything. So a reading spares no check
+// unless, after it, every commit that it could have seen had told them.
+//
 // The server may clear the counts between two round trips, but not within a transaction. So they are taken at both ends
 // of each use of a session, and a use that lacks either counts as one that has loaded code.
 const (
@@ -37,6 +40,25 @@ const (
 	noteCatalogReads = `pg_catalog.set_config('keelwright.reads', ` + catalogReads + `, true)`
 	hasLoadedNothing = `pg_catalog.current_setting('keelwright.reads', true) OPERATOR(pg_catalog.=) ` + catalogReads
 )
+
+// readUntold lists the transactions that have committed and still have their own lock, which each releases only after it has
+// told the sessions. It may be limited to some. An id in pg_locks lacks its upper half, which is that of the nearest whole one.
+const readUntold = `SELECT coalesce(array_agg(id), '{}') FROM (
+		SELECT next + ((transactionid::text::bigint - next + 2147483648) & 4294967295) - 2147483648 AS id
+		FROM pg_catalog.pg_locks, (SELECT pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::text::bigint AS next) AS now
+		WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND granted OFFSET 0) AS locked
+	WHERE ($1::bigint[] IS NULL OR id = ANY ($1)) AND pg_catalog.pg_xact_status(id::text::xid8) = 'committed'`
+
+// sessionsAreTold reports whether every commit so far has told them. It looks twice, since a busy server often has one that is about to.
+func sessionsAreTold(ctx context.Context, conn querier) (told bool, err error) {
+	var untold []int64
+	for range 2 {
+		if err = conn.QueryRow(ctx, readUntold, untold).Scan(&untold); err != nil || len(untold) == 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
 
 // caches is what the store knows of those of one session. Only whoever has the connection may use it.
 type caches struct {
@@ -99,8 +121,10 @@ func (c *caches) opened(counts string, tripsAhead int32) {
 
 // areIn reports whether a reading has all the code that the session had as its transaction began.
 func (c *caches) areIn(reading *code) bool {
-	return reading != nil && c.first != "" && c.filled.Before(reading.judged)
+	return reading != nil && c.first != "" && reading.covers(c)
 }
+
+func (c *code) covers(session *caches) bool { return c.told && session.filled.Before(c.judged) }
 
 // endUse takes the counts after the last of the application's code, and reports whether they have stood still.
 func (c *caches) endUse(counts string) bool {

@@ -58,6 +58,7 @@ type code struct {
 	names   string        // their version
 	judged  time.Time     // just before both versions were last read, which is only done for sessions that need it
 	took    time.Duration // to read them
+	told    bool          // no session can still have code that had gone by then
 }
 
 const (
@@ -157,7 +158,7 @@ func (s *Store) codeFor(session *caches) *code {
 	known := s.codes.latest.Load()
 	if known == nil {
 		s.beginReading()
-	} else if !session.filled.Before(known.judged) && !session.isShared {
+	} else if !known.covers(session) && !session.isShared {
 		if s.codes.missed.Add(1); s.codes.needsJudging(known) {
 			s.beginReading()
 		}
@@ -223,8 +224,7 @@ func (s *Store) readCode() (*code, error) {
 	if isSame && known.names == c.names {
 		same := *known
 		same.read, same.judged, same.took = c.read, c.judged, c.took
-		s.codes.latest.Store(&same)
-		return &same, nil
+		return s.keepReading(ctx, conn, &same)
 	}
 
 	var b pgx.Batch
@@ -319,6 +319,16 @@ func (s *Store) readCode() (*code, error) {
 		c.reachesLocal[setting] = func(sql string) bool { return test()(sql) }
 	}
 	c.texts, c.readWatched = texts, valuesOf(c.watched)
+	return s.keepReading(ctx, conn, c)
+}
+
+// keepReading comes after all of a reading's queries.
+func (s *Store) keepReading(ctx context.Context, conn querier, c *code) (_ *code, err error) {
+	if c.judged.Equal(c.read) && s.pooler == nil {
+		if c.told, err = sessionsAreTold(ctx, conn); err != nil {
+			return nil, err
+		}
+	}
 	s.codes.latest.Store(c)
 	return c, nil
 }
