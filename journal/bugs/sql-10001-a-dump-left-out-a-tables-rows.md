@@ -21,7 +21,7 @@ Tables that are new, [blank](adopt-6-tables-from-a-dump-did-not-open.md) or an e
 
 **A wrong guess.** The floor at first had a fixed value. But the guide to changing stores copies the floors to other tables, which were then refused. It now has a hash of the tables' names. That guide also waited for an empty fence, and now passes over the witness.
 
-**What it cannot show.** A dump from before the first start of this release has no witness. And a table that comes from an older backup than the others, or that has lost only some rows, has one.
+**What it cannot show.** A dump from before the first start of this release has no witness. And a table that comes from an older backup than the others, or that has lost only some rows, has one. The first of those is [lead-28006](lead-28006-one-table-from-an-older-dump.md).
 
 **Test.** `TestAStoreIsRefusedIfADumpLeftOutATablesRows`, in each store.
 

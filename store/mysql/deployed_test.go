@@ -212,3 +212,8 @@ func TestAStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T) {
 	dialect.AsService().AStoreIsRefusedIfADumpLeftOutATablesRows(t,
 		"keelwright_claim", "keelwright_fence", "keelwright_register")
 }
+
+func TestAStoreIsRefusedIfOneTableIsFromAnOlderDump(t *testing.T) {
+	dialect.AsService().AStoreIsRefusedIfOneTableIsFromAnOlderDump(t,
+		"keelwright_claim", "keelwright_fence", "keelwright_register")
+}

@@ -26,7 +26,7 @@ type flavor struct {
 	// fail returns a statement that fails if a condition holds, with the error whose number is failure.
 	fail    func(condition string) step
 	failure uint16
-	// impatiently keeps a SELECT or an INSERT from waiting for maintenance, for longer than the server's least time.
+	// impatiently keeps a SELECT, an INSERT or an UPDATE from waiting for maintenance, for longer than the server's least time.
 	impatiently func(statement string) string
 	// isMaintained, if there is one, says without that wait whether maintenance has any of some tables. It is a format for their list.
 	isMaintained string

@@ -54,6 +54,11 @@ func TestAStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T) {
 		"keelwright_claim", "keelwright_fence", "keelwright_register")
 }
 
+func TestAStoreIsRefusedIfOneTableIsFromAnOlderDump(t *testing.T) {
+	dialect.AsService().AStoreIsRefusedIfOneTableIsFromAnOlderDump(t,
+		"keelwright_claim", "keelwright_fence", "keelwright_register")
+}
+
 func TestAReadOnlyRoleFailsTheCheck(t *testing.T) {
 	db := dialect.AsService().Apart(t).Database(t)
 	db.Store()

@@ -86,6 +86,7 @@ func (a *Anchor) AwaitLeases(ctx context.Context) error {
 // A ProbeSyntax is what a [Probe] needs of its database's SQL.
 type ProbeSyntax struct {
 	bytes  string // given in hexadecimal
+	hex    string // gives a column's bytes in hexadecimal
 	insert string // of a row unless its key is there, given the rest of the statement
 	orSet  string // follows a floor's values in an INSERT, and comes before what to set if its series is there
 	run    string // a query for something that differs between two servers, and between two runs of one
@@ -93,9 +94,9 @@ type ProbeSyntax struct {
 
 // The syntaxes. The upper bits of UUID_SHORT are the second at which the server started.
 var (
-	PostgresProbe = ProbeSyntax{`pg_catalog.decode('%x', 'hex')`, `INSERT INTO %s ON CONFLICT DO NOTHING`,
+	PostgresProbe = ProbeSyntax{`pg_catalog.decode('%x', 'hex')`, `pg_catalog.encode(%s, 'hex')`, `INSERT INTO %s ON CONFLICT DO NOTHING`,
 		`ON CONFLICT (series) DO UPDATE SET`, `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())::text`}
-	MariaDBProbe = ProbeSyntax{`X'%x'`, `INSERT IGNORE INTO %s`, `ON DUPLICATE KEY UPDATE`,
+	MariaDBProbe = ProbeSyntax{`X'%x'`, `HEX(%s)`, `INSERT IGNORE INTO %s`, `ON DUPLICATE KEY UPDATE`,
 		`SELECT CONCAT_WS(' ', @@server_id, @@hostname, UUID_SHORT() >> 24) LIMIT 1`}
 )
 

@@ -97,3 +97,44 @@ func (d *Dialect) AStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T, tables 
 		})
 	}
 }
+
+// AStoreIsRefusedIfOneTableIsFromAnOlderDump puts one table back as it was before a routine check. The control puts it back as it is.
+func (d *Dialect) AStoreIsRefusedIfOneTableIsFromAnOlderDump(t *testing.T, tables ...string) {
+	db, ctx := d.Database(t), t.Context()
+	serve := func() error { // two replicas start, and make their routine checks
+		var replicas [2]<-chan error
+		for i := range replicas {
+			store, err := d.Open(ctx, db.DSN)
+			Check(t, err)
+			defer store.Close()
+			replicas[i] = Go(func() (err error) {
+				for n := 0; n < 4 && err == nil; n++ {
+					_, err = store.Identity(ctx, 7)
+				}
+				return err
+			})
+		}
+		return errors.Join(<-replicas[0], <-replicas[1])
+	}
+	Check(t, serve())
+	for _, table := range append(tables, "keelwright_floor") {
+		dump := func() { db.Do(`DROP TABLE IF EXISTS dump`, `CREATE TABLE dump AS SELECT * FROM `+table) }
+		load := func() { db.Do(`DELETE FROM `+table, `INSERT INTO `+table+` SELECT * FROM dump`) }
+		dump()
+		load()
+		Check(t, serve())
+		var err error
+		Eventually(t, table+" is refused", func() bool { // a check gives way to any lock, and so may raise nothing
+			load()
+			err = serve()
+			return err != nil
+		})
+		_, acceptance, named := strings.Cut(err.Error(), "you accept that, run ")
+		if !errors.Is(err, keelwright.ErrWrongStore) || !named || !strings.Contains(err.Error(), table+" are from an earlier time") {
+			t.Fatalf("with an older %s, the store gave %v", table, err)
+		}
+		acceptance, _, _ = strings.Cut(acceptance, "\n")
+		db.Do(acceptance)
+		Check(t, serve())
+	}
+}

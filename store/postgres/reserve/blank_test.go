@@ -8,3 +8,8 @@ func TestAStoreIsRefusedIfADumpLeftOutATablesRows(t *testing.T) {
 	dialect.AStoreIsRefusedIfADumpLeftOutATablesRows(t,
 		"keelwright_claim", "keelwright_locks", "keelwright_reserved")
 }
+
+func TestAStoreIsRefusedIfOneTableIsFromAnOlderDump(t *testing.T) {
+	dialect.AStoreIsRefusedIfOneTableIsFromAnOlderDump(t,
+		"keelwright_claim", "keelwright_locks", "keelwright_reserved")
+}
