@@ -1114,3 +1114,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-21007](conn-21007-a-no-from-lost-work-was-final.md) | A joined handler that lacked the try's earlier work had the last word | fixed |
 | [lead-28010](lead-28010-the-thin-path-missed-a-stalled-migration.md) | PostgreSQL's thin path missed a migration that stalled in its commit | fixed |
 | [lead-28006](lead-28006-one-table-from-an-older-dump.md) | A SQL store with one table from an older dump was served, and a key committed twice | fixed |
+| [user-25006](user-25006-a-typescript-participant-died-with-its-database.md) | The TypeScript README's participant died when PostgreSQL restarted | fixed |

@@ -122,3 +122,16 @@ test("a pool takes no ordinary statement until an agent has admitted its databas
   await assert.rejects(writing, { message: /no agent has answered/ });
   assert.deepEqual(await notes(), []);
 });
+
+test("a pool outlives the end of an idle connection, as at a restart of the server", async (t) => {
+  for (const listens of [false, true]) {
+    const [kw, pool] = another(t, { max: 1 });
+    const heard: Error[] = [];
+    if (listens) pool.on("error", (error) => heard.push(error));
+    const { pid } = (await plainly("SELECT pg_backend_pid() AS pid", [], pool)).rows[0];
+    await plainly("SELECT pg_terminate_backend($1)", [pid]);
+    while (pool.totalCount > 0) await sleep(10);
+    await kw.run((tx) => tx.db.query("SELECT"), applied);
+    assert.equal(heard.length, Number(listens));
+  }
+});
