@@ -194,6 +194,20 @@ class HttpTest {
   }
 
   @Test
+  void askingForAParameterLeavesTheBodyWhereTheContainerWould() throws Exception {
+    String parts = "--b\r\nContent-Disposition: form-data; name=field\r\n\r\none\r\n--b--\r\n";
+    var upload = HttpRequest.newBuilder(server.uri("/without-parts?a=query")).header("Content-Type", "multipart/form-data; boundary=b");
+    respondsAlike(upload.POST(BodyPublishers.ofString(parts)).build(), (request, response) -> {
+      String asked = request.getParameter("a") + request.getParameter("field");
+      assertEquals("querynull" + parts, asked + new String(request.getInputStream().readAllBytes(), UTF_8));
+    });
+    respondsAlike(post("application/x-www-form-urlencoded", "field=one"), (request, response) -> {
+      var body = request.getInputStream();
+      assertEquals("queryfield=one", request.getParameter("a") + new String(body.readAllBytes(), UTF_8));
+    });
+  }
+
+  @Test
   void aCallWhoseBodyCannotBeReadAbortsThoughItsErrorIsIgnored() {
     var broken = HttpRequest.newBuilder(server.uri("/")).POST(BodyPublishers.ofInputStream(() -> null)).build();
     for (TransactionFunction careless : List.<TransactionFunction>of(

@@ -16,7 +16,7 @@ import org.apache.catalina.Wrapper;
 import org.apache.catalina.startup.Tomcat;
 import org.apache.tomcat.util.modeler.Registry;
 
-/** A Tomcat on the loopback address, with one servlet behind Keelwright's filter and any others. */
+/** A Tomcat on the loopback address, with its routes behind Keelwright's filter and any others. */
 public final class WebServer {
   public interface Routes {
     void serve(HttpServletRequest request, HttpServletResponse response) throws Exception;
@@ -31,7 +31,7 @@ public final class WebServer {
     tomcat.setPort(port);
     tomcat.getConnector().setProperty("address", "127.0.0.1");
     Context context = tomcat.addContext("", null);
-    Wrapper servlet = Tomcat.addServlet(context, "routes", new HttpServlet() {
+    HttpServlet all = new HttpServlet() {
       private static final long serialVersionUID = 1;
 
       @Override
@@ -42,7 +42,9 @@ public final class WebServer {
           throw new ServletException(e);
         }
       }
-    });
+    };
+    Tomcat.addServlet(context, "without parts", all).addMapping("/without-parts");
+    Wrapper servlet = Tomcat.addServlet(context, "routes", all);
     servlet.setAsyncSupported(true);
     servlet.setMultipartConfigElement(new MultipartConfigElement(""));
     servlet.addMapping("/");
