@@ -81,6 +81,7 @@ func restoreToAPoint(t *testing.T, v version) {
 		"a log that was copied while open": {fmt.Sprintf("cp ../later binlog.%06d", len(logs)+2), atTime(moment.Add(time.Hour))},
 		"a log that was cut short":         {"truncate -s -5 " + middle, toPosition},
 		"a dump with no position":          {"sed -i '/^-- CHANGE /d' base.sql", toPosition},
+		"a dump of MariaDB":                {"sed -i '/^-- Server version/s/$/-MariaDB/' base.sql", toPosition},
 		"a dump that was cut short":        {"sed -i '/^UNLOCK TABLES/q' base.sql", toPosition},
 	} {
 		if err := replay(c.damage, c.settings); err == nil {
