@@ -127,6 +127,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [leaving-out-an-absent-member](leaving-out-an-absent-member.md): An odd group's new series do without a member that is away, so a dead service keeps no other's locks.
 - [containment](containment.md): Slow services are asked first, and excess work is shed at the client. Partly superseded.
 - [outbox-cursor](outbox-cursor.md): A pass begins after the numbers that no transaction can still commit.
+- [event-ids](event-ids.md): An event's id follows from its transaction's, so that a repair gives it the same.
 - [overload](overload.md): One rule replaced nine limits.
 - [saturated-hosts](saturated-hosts.md): The services of one process share a limit, since they share a queue.
 - [a-window-at-the-store](a-window-at-the-store.md): A process gives its store no more than it can finish in time.

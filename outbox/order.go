@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+
+	"github.com/keelwright/keelwright/internal/eventid"
 )
 
 // A client is told that its transaction has committed before the database shows that. So the next transaction's
@@ -53,7 +55,7 @@ type mark struct {
 // transaction's 32nd marks every order, and is its last. The table's oid keeps apart the outboxes of two schemas.
 const (
 	tableOID       = `'keelwright_outbox'::regclass::oid::int`
-	insertWithLock = `WITH event AS (INSERT INTO keelwright_outbox (id, topic, event_key, payload) VALUES ($1, $2, $3, $4) RETURNING seq),
+	insertWithLock = `WITH event AS (INSERT INTO keelwright_outbox (id, topic, event_key, payload) VALUES ($1, $2, $3, $4) RETURNING seq, ` + eventid.NoteRow + ` AS noted),
 		counted AS (SELECT set_config('keelwright.events', (coalesce(nullif(current_setting('keelwright.events', true), ''), '0')::int + 1)::text, true)::int AS n)
 		SELECT pg_advisory_xact_lock_shared(CASE WHEN n < 32 THEN $5::int ELSE 0 END # ` + tableOID + `, seq::bit(32)::int) FROM event, counted WHERE n <= 32`
 )

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/keelwright/keelwright/internal/api"
+	"github.com/keelwright/keelwright/internal/eventid"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -104,6 +105,9 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 	work, ok := w.Take()
 	if !ok {
 		return "", api.ErrWorkEnded
+	}
+	if id := idFor(req.Part, in); id != req.Tx {
+		ctx = eventid.InRepair(ctx, id)
 	}
 	return result, work.Prepare(ctx, req)
 }

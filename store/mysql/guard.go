@@ -86,7 +86,10 @@ func whileOpen[T any](tx *guardedTx, query string, mayRepeat bool, call func(que
 func (tx *guardedTx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
 	return whileOpen(tx, query, tx.isStep, func(limited string) (sql.Result, error) {
 		tx.beforeWrite(ctx, query, args)
-		return tx.conn.ExecContext(ctx, limited, args...)
+		event := tx.events.Note(args)
+		result, err := tx.conn.ExecContext(ctx, limited, args...)
+		event.Inserted(result)
+		return result, err
 	})
 }
 
