@@ -65,6 +65,18 @@ func (b *eventBooks) join(ctx context.Context, db *sql.DB, order string) error {
 		}))
 }
 
+// serially adds them in one SERIALIZABLE transaction.
+func (b *eventBooks) serially(ctx context.Context, db *sql.DB, order string) error {
+	tx, err := db.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelSerializable})
+	if err != nil {
+		return err
+	}
+	return errors.Join(b.addEvents(order, func(query string, args ...any) error {
+		_, err := tx.ExecContext(ctx, query, args...)
+		return err
+	}), tx.Commit())
+}
+
 // events returns the payloads by their ids, once there are that many.
 func (b *eventBooks) events(n int) (events map[string]string) {
 	b.w.eventually("the events have committed", func() bool {
@@ -107,7 +119,11 @@ func TestARepairedPartsEventsKeepTheirIDs(t *testing.T) {
 							return err
 						}, opts...)
 					case 3:
-						result, err = w.desk.Run(w.ctx, func(ctx context.Context) error { return b.join(ctx, db, order) }, opts...)
+						join := b.join
+						if kind == localdb.Postgres && len(opts) > 0 {
+							join = b.serially
+						}
+						result, err = w.desk.Run(w.ctx, func(ctx context.Context) error { return join(ctx, db, order) }, opts...)
 					}
 					if err != nil {
 						w.Log(err)
