@@ -2,6 +2,7 @@
 
 import socket
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
@@ -12,7 +13,7 @@ from support import joining, notes
 from test_boundary import Routes
 
 import keelwright.httpx
-from keelwright import AbortedError, Handle, Transaction, joined
+from keelwright import AbortedError, Handle, Transaction, UsageError, joined
 
 
 class Forging(httpx.HTTPTransport):
@@ -55,6 +56,18 @@ class Seal(Routes):
             for body in bodies:  # noqa: B007
                 self.kw.run(call, read_your_writes=True)
         self.assertEqual((forging.statuses, sorted(notes())), (8 * [403], sorted(2 * [*map(summary, bodies)])))
+
+    def test_a_request_that_a_mount_takes_round_the_transport_is_not_sent(self) -> None:
+        def careless(tx: Transaction) -> None:
+            with suppress(UsageError):
+                client.post(url, content=b"charge", **joining(tx))
+
+        url = self.servers()[0].base_url
+        client = self.enterContext(httpx.Client(transport=keelwright.httpx.Transport("billing"), mounts={"http://": httpx.HTTPTransport()}))
+        self.check_aborts(careless, "has not passed")
+        client = self.enterContext(httpx.Client(mounts={"http://": keelwright.httpx.Transport("billing")}))  # a control
+        self.kw.run(careless, read_your_writes=True)
+        self.assertEqual(notes(), [summary(b"charge")])
 
     def test_a_large_body_is_not_waited_for_unless_its_ticket_is_good(self) -> None:
         head = "POST / HTTP/1.1\r\nHost: billing\r\nContent-Length: 900000000\r\nKeelwright-Ticket: forged\r\n"

@@ -4,15 +4,17 @@ For a service with shards, the extension "keelwright_by" has the key.
 """
 
 import asyncio
+import functools
 from collections.abc import Awaitable
 from contextlib import suppress
 from contextvars import Context
+from typing import Any
 
 import httpx
 
 from ._errors import EndedError, KeelwrightError, UsageError, describe
 from ._ordinary import refuse_unless_ordinary
-from ._scope import Scope, scope_of
+from ._scope import Handle, Scope, scope_of
 from ._seal import seal_of
 from ._types import by
 from ._wire import RECEIPTS_HEADER, REFUSAL_HEADER, Message
@@ -22,6 +24,7 @@ __all__ = ["AsyncTransport", "Transport"]
 # A call that is given up must not count. But its function is tried again after a lock conflict only if the agent hears the call's answer.
 _GIVEN_UP: Message = {"error": {"reason": "its caller stopped waiting for it"}}
 _LEASE = 2.7  # for which that answer is of use
+_JOINED = "keelwright_joined"  # the extension of a request that has its ticket
 
 
 class Transport(httpx.BaseTransport):
@@ -149,7 +152,8 @@ class _Call:
     def outgoing(self) -> httpx.Request:
         original = self._original
         self._unanswered[self._called["call"]] = self._service
-        return httpx.Request(original.method, self._url, headers=self._headers, stream=httpx.ByteStream(self._body), extensions=original.extensions)
+        extensions = {**original.extensions, _JOINED: True}
+        return httpx.Request(original.method, self._url, headers=self._headers, stream=httpx.ByteStream(self._body), extensions=extensions)
 
     def answered(self, response: httpx.Response, body: bytes) -> Message:
         if RECEIPTS_HEADER in response.headers or REFUSAL_HEADER in response.headers:
@@ -190,3 +194,32 @@ def _checked(service: str) -> str:
     if not isinstance(service, str) or not service:
         raise TypeError("a transport needs the name of the service that it calls")
     return service
+
+
+def _refuse_unjoined(request: httpx.Request) -> None:
+    """A client's mounts and proxies take the place of its transport. The request would then have no ticket, and would commit by itself."""
+    tx = request.extensions.get("keelwright")
+    if isinstance(tx, Handle) and tx._scope and _JOINED not in request.extensions:
+        raise tx._scope.fail(UsageError(
+            "nothing was sent, since this request has a transaction's handle and has not passed keelwright.httpx's transport: "
+            'give the client no mounts or proxy, and put those in Transport("billing", httpx.HTTPTransport(…))'
+        ))
+
+
+def _guard_httpx() -> None:
+    send: Any = httpx.HTTPTransport.handle_request
+    send_async: Any = httpx.AsyncHTTPTransport.handle_async_request
+
+    def checked(transport: Any, request: httpx.Request) -> Any:
+        _refuse_unjoined(request)
+        return send(transport, request)
+
+    async def checked_async(transport: Any, request: httpx.Request) -> Any:
+        _refuse_unjoined(request)
+        return await send_async(transport, request)
+
+    httpx.HTTPTransport.handle_request = functools.wraps(send)(checked)  # type: ignore[method-assign,assignment]
+    httpx.AsyncHTTPTransport.handle_async_request = functools.wraps(send_async)(checked_async)  # type: ignore[method-assign,assignment]
+
+
+_guard_httpx()
