@@ -141,6 +141,30 @@ func TestChartKeepsKeysAndMembersApart(t *testing.T) {
 	}
 }
 
+// spec-27003. The scheduler evens out only the pods that a constraint selects, so a spare among them could stand for a member.
+func TestChartSpreadsAGroupsMembersWithoutItsSpares(t *testing.T) {
+	t.Parallel()
+	pods := slices.DeleteFunc(render(t, leastValues+"--set groups={0,1},spares=1"), func(o object) bool { return len(o.Spec.Template.Spec.TopologySpreadConstraints) == 0 })
+	for _, pod := range pods {
+		var with []string
+		for _, other := range pods {
+			if pod.Spec.Template.Spec.TopologySpreadConstraints[0].LabelSelector.matches(other.Spec.Template.Metadata.Labels) {
+				with = append(with, other.Metadata.Name)
+			}
+		}
+		name, want := pod.Metadata.Name, 6
+		if strings.Contains(name, "spare") {
+			want = 1
+		}
+		if len(with) != want || !slices.Contains(with, name) {
+			t.Errorf("%s is spread together with %q", name, with)
+		}
+	}
+	if len(pods) != 2*7 {
+		t.Errorf("%d pods are spread, want the 7 of each of 2 groups", len(pods))
+	}
+}
+
 // askConsole repeats a request of the chart's console, as its ingress would pass it on, until the answer says want.
 func (k *kubelet) askConsole(path, want string) {
 	k.Helper()

@@ -35,6 +35,27 @@ type podSpec struct {
 	InitContainers, Containers []container
 	NodeSelector               map[string]string
 	Volumes                    []volume
+	TopologySpreadConstraints  []struct{ LabelSelector selector }
+}
+
+type selector struct {
+	MatchLabels      map[string]any
+	MatchExpressions []struct {
+		Key, Operator string
+		Values        []any
+	}
+}
+
+// matches knows the operators In and NotIn.
+func (s selector) matches(labels map[string]any) bool {
+	all := true
+	for label, value := range s.MatchLabels {
+		all = all && labels[label] == value
+	}
+	for _, e := range s.MatchExpressions {
+		all = all && slices.Contains(e.Values, labels[e.Key]) == (e.Operator == "In")
+	}
+	return all
 }
 
 type container struct {

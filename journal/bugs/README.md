@@ -1118,3 +1118,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-31001](conn-31001-a-parameter-used-up-a-joined-body.md) | In Java, `getParameter` used up a joined call's body, and an empty upload committed | fixed |
 | [user-25002](user-25002-a-repair-published-its-events-under-new-ids.md) | A repair published each lost part's events again, under new ids | fixed |
 | [small-38001](small-38001-a-mount-took-a-request-round-its-transaction.md) | In Python, a client's mount or proxy sent a joined request with no ticket | fixed |
+| [spec-27003](spec-27003-a-spare-unbalanced-the-charts-zones.md) | With a spare and no zones, the chart could put half of a group in one zone | fixed |
