@@ -77,6 +77,7 @@ func TestASpareTakesASeatAndTheMemberThatLostItBecomesOne(t *testing.T) {
 	c.awaitSeat(0, "spare-0-0")
 	c.serve(0, "")
 	c.eventually(fleetStatus, "acceptor-0 waits for a seat")
+	c.fails("replace c --acceptor 0 --with "+c.spare[2], "waits as a spare now") // ops-32009
 	c.kill(3)
 	c.awaitSeat(3, "acceptor-0")
 	c.fails("replace c --acceptor 0 --with "+c.spare[2], "has the seat of acceptor 3 now")

@@ -41,6 +41,11 @@ type Seats struct {
 	After    time.Duration `json:"spare_after_ns"`
 }
 
+// Offered reports whether the named machine waits for a seat. An odd group's seats are nil.
+func (s *Seats) Offered(name string) bool {
+	return s != nil && slices.ContainsFunc(s.Spares, func(spare Spare) bool { return spare.Name == name })
+}
+
 // Standby describes a machine that waits for a seat, to its own monitor.
 type Standby struct {
 	Name  string

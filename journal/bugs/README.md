@@ -1119,3 +1119,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [user-25002](user-25002-a-repair-published-its-events-under-new-ids.md) | A repair published each lost part's events again, under new ids | fixed |
 | [small-38001](small-38001-a-mount-took-a-request-round-its-transaction.md) | In Python, a client's mount or proxy sent a joined request with no ticket | fixed |
 | [spec-27003](spec-27003-a-spare-unbalanced-the-charts-zones.md) | With a spare and no zones, the chart could put half of a group in one zone | fixed |
+| [ops-32009](ops-32009-replace-revoked-a-waiting-spare.md) | `replace` revoked a healthy machine that was waiting as the spare | fixed |
