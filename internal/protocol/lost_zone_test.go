@@ -253,7 +253,7 @@ func TestAZoneThatRestartsBesideADeadOneWaitsForAServiceOrAMember(t *testing.T) 
 
 // C remembered the abort, and comes back empty while F is away. That is a third bad disk, and one too many.
 func TestALostZoneRevivesNoCommitBesideAnEmptiedDisk(t *testing.T) {
-	withOpenBug(t, "core-8", "the zone's disks are whole", func(t *testing.T, isControl bool) {
+	withOpenBug(t, "core-7002", "the zone's disks are whole", func(t *testing.T, isControl bool) {
 		z := lostZone{rig: startRig(t, six), missed: []string{"B", "E"}, knowing: []string{"C", "F"}}
 		z.backUp()
 		z.process("D").backup = z.process("D").log.clone()

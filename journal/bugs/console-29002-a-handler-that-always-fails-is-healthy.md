@@ -6,4 +6,4 @@
 
 **Cause,** by reading. `failing.go` counts votes for which no handler ran, and forgets failures although nothing has succeeded since.
 
-**Test.** None yet.
+**Test.** `TestAServiceWhoseHandlerFailsIsNotCalledHealthy` (`internal/ops/console`), which is expected to fail. It shows the case of thin traffic.

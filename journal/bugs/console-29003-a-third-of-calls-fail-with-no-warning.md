@@ -6,4 +6,4 @@
 
 **Cause,** by reading. A service is named only once most of its work fails (`failing.go`).
 
-**Test.** None yet.
+**Test.** `TestAServiceWhoseHandlerFailsIsNotCalledHealthy` (`internal/ops/console`), which is expected to fail.

@@ -4,6 +4,6 @@
 
 **How it showed.** Keyed bookings were declined, and one acceptor was killed. A search for one of their keys said that it was not the key of a recent try, and did not mention the silent acceptor. With no acceptor up, it said so of any key.
 
-**Cause.** It has not been traced.
+**Cause.** `findKey` throws away the word of which acceptors answered. The message does say that a key which is not found may not have failed.
 
-**Test.** None yet.
+**Test.** `TestASearchSaysThatNoAcceptorHasAnswered` (`internal/ops/console`), which is expected to fail.

@@ -4,6 +4,6 @@
 
 **How it showed.** The coordinator was killed at a steady three commits a second, of which none failed. The page showed 1.6, which rose to 3 over 12 s.
 
-**Cause.** It has not been traced.
+**Cause.** The rate over ten seconds leaves out every commit of an acceptor that no longer answers (`since`, in `rates.go`).
 
-**Test.** None yet.
+**Test.** `TestTheRateOfCommitsIsSteadyThroughAFailover` (`internal/ops/console`), which is expected to fail.

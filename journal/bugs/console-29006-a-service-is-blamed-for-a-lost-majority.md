@@ -4,6 +4,6 @@
 
 **How it showed.** Two acceptors of three were killed under load. Beside its advice about the majority, the page said that a healthy service "fails most of its work".
 
-**Cause.** It has not been traced.
+**Cause.** A try that is under way when the majority goes is recorded as a time-out at its service, and `findFailures` counts that against the service.
 
-**Test.** None yet.
+**Test.** `TestAServiceIsNotBlamedForALostMajority` (`internal/ops/console`), which is expected to fail.

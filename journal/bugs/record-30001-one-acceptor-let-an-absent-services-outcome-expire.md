@@ -8,4 +8,4 @@
 
 **A fix** would be to count every name that has a binding and is not revoked, since all acceptors share those. It was not tried.
 
-**Test.** None yet.
+**Test.** `TestAnAbsentServiceLearnsItsOutcomeThoughOneAcceptorDoesNotKnowOfIt` (`internal/protocol`), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **A fix** may be to take all four members and all of the transaction's services for a quorum, since two intact members meet every majority. It was not tried, and must first be held against [core-4111](core-4111-a-noticed-disk-voted-beside-a-silent-one.md).
 
-**Test.** None yet.
+**Test.** `TestAGroupOfFourReleasesLocksAfterTwoDisksLoseTheirLastWrites` (`internal/protocol`), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **A fix** would be to give such a failure the cause *unreachable* while the store is silent. It was not tried.
 
-**Test.** None yet.
+**Test.** `TestAStepAtAServiceWhoseDatabaseIsDownIsToldUnreachable` (`keelwrighttest`), which is expected to fail. It shows the step, and not `Commit`.

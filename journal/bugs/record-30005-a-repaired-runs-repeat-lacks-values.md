@@ -8,4 +8,4 @@
 
 **A fix** would be to mark it, and to answer its repeats with an `UnappliedError` that names each service with a part and no value. It was not tried.
 
-**Test.** None yet.
+**Test.** `TestARepeatAfterARepairSucceedsOnlyWithEveryValue` (`verify/e2e/restore`), which is expected to fail.
