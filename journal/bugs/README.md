@@ -1120,3 +1120,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [small-38001](small-38001-a-mount-took-a-request-round-its-transaction.md) | In Python, a client's mount or proxy sent a joined request with no ticket | fixed |
 | [spec-27003](spec-27003-a-spare-unbalanced-the-charts-zones.md) | With a spare and no zones, the chart could put half of a group in one zone | fixed |
 | [ops-32009](ops-32009-replace-revoked-a-waiting-spare.md) | `replace` revoked a healthy machine that was waiting as the spare | fixed |
+| [conn-31006](conn-31006-two-servers-had-one-life.md) | After a failover between MySQL servers that started in the same second, the service took a row that its held part had locked | fixed |
+| [conn-31007](conn-31007-the-old-primary-vouched-for-lost-locks.md) | After a MySQL switchover, the service took a row that its held part had locked | fixed |
+| [conn-31008](conn-31008-an-outcome-waited-on-the-old-primary.md) | After a MySQL switchover, a committed part kept its locks for ten seconds | fixed |

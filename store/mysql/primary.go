@@ -4,6 +4,9 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
+	"time"
+
+	"github.com/keelwright/keelwright/store/internal/sqlstore"
 )
 
 // serverName tells apart the servers of one topology. Unlike serverLife, it never changes under an open connection.
@@ -37,6 +40,22 @@ func (s *Store) askIfPrimary(ctx context.Context) (server string, _ error) {
 	return server, err
 }
 
+// whilePrimary returns a context that also ends once a call has been slow, and another server than its own is found to be the primary.
+// A read-only server takes an XA COMMIT, and then waits for the standby that has been promoted.
+func (s *Store) whilePrimary(ctx context.Context, server string) (context.Context, context.CancelFunc) {
+	const pause = 500 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	slow := time.AfterFunc(pause, func() {
+		defer cancel()
+		for s.lease.Check(ctx, server) != sqlstore.ErrNotPrimary && sqlstore.Sleep(ctx, pause) == nil {
+		}
+	})
+	return ctx, func() {
+		slow.Stop()
+		cancel()
+	}
+}
+
 // leasedConnector makes the connections of the application's pool.
 type leasedConnector struct {
 	driver.Connector
@@ -63,6 +82,8 @@ type leasedConn struct {
 	store  *Store
 	server string
 }
+
+func (c *leasedConn) serverName() string { return c.server }
 
 // CheckUsable implements [sqlwork.CheckedConn].
 func (c *leasedConn) CheckUsable(ctx context.Context) error {

@@ -1,9 +1,14 @@
 package mysql_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/keelwrighttest"
@@ -89,5 +94,65 @@ func TestThePoolsCheckOfItsServerLeavesTheSessionAlone(t *testing.T) {
 	sqltest.Check(t, errors.Join(err, conn.QueryRowContext(ctx, `SELECT ROW_COUNT()`).Scan(&changed)))
 	if changed != 2 {
 		t.Errorf("ROW_COUNT() = %d, want 2", changed)
+	}
+}
+
+const lockVoyage = "SELECT n INTO @n FROM counts WHERE k = 'voyage' FOR UPDATE\n"
+
+// switchBesideAHeldPart leaves the old primary up and read-only, with a part that has locked a row and not changed it.
+func switchBesideAHeldPart(t *testing.T, handler mysql.Handler) (_ *mysql.Store, held keelwright.Part, promoted *sqltest.Database) {
+	t.Parallel()
+	pair := dialect.AsService().Pair(t)
+	old := pair.Database(t)
+	old.Do(`INSERT INTO counts VALUES ('voyage', 0)`)
+	address, dsn := old.Proxy()
+	store, req := open(t, dsn, handler), sqltest.Request(1, lockVoyage+"INSERT INTO counts VALUES ('booking', 1)")
+	sqltest.Check(t, store.Prepare(t.Context(), req))
+	sqltest.Holds(t, store, req.Part) // which leaves a connection for outcomes there
+	old.Do(`SET GLOBAL ` + dialect.Among("", "read_only", "super_read_only") + ` = ON`)
+	sqltest.Check(t, pair.Promote())
+	address.Redirect(pair.Standby.Address)
+	return store, req.Part, pair.Promoted(old)
+}
+
+// The store's connections for outcomes still lead to the old primary, where the held part has its lock.
+func TestAPartKeepsARowThatItOnlyLockedAcrossASwitchover(t *testing.T) {
+	var locked atomic.Int32
+	store, held, _ := switchBesideAHeldPart(t, func(ctx context.Context, tx mysql.Tx, req keelwright.Request) error {
+		err := runLines(ctx, tx, req)
+		if err == nil {
+			locked.Add(1)
+		}
+		return err
+	})
+	ctx := t.Context()
+	if err := store.Prepare(ctx, sqltest.Request(2, lockVoyage+"DO 0")); err == nil || locked.Load() > 1 {
+		t.Errorf("while the first part is held, another has taken its row, and its vote is %v", err)
+	}
+	sqltest.Eventually(t, "the part commits", func() bool { return store.Commit(ctx, held) == nil })
+	sqltest.Eventually(t, "the row is free", func() bool { return store.Prepare(ctx, sqltest.Request(3, lockVoyage+"DO 0")) == nil })
+}
+
+// MySQL takes the commit on the connection that prepared, and then waits for the standby that has been promoted.
+func TestAnOutcomeDoesNotWaitOnTheOldPrimary(t *testing.T) {
+	store, held, promoted := switchBesideAHeldPart(t, runLines)
+	began := time.Now()
+	sqltest.Eventually(t, "the part commits", func() bool { return store.Commit(t.Context(), held) == nil })
+	if took := time.Since(began); took > 9*time.Second {
+		t.Errorf("the commit took %v, which is as long as the store lets any call wait", took)
+	}
+	promoted.WantTotal(1)
+}
+
+// A new id stands for a second server that was started in the same second, with the same last byte of its id.
+func TestAHeldPartsServerIsKnownByItsWholeID(t *testing.T) {
+	db, ctx := dialect.Apart(t).Database(t), t.Context()
+	db.Do(`INSERT INTO counts VALUES ('voyage', 0)`)
+	held := sqltest.Request(1, lockVoyage+"INSERT INTO counts VALUES ('booking', 1)")
+	sqltest.Check(t, open(t, db.DSN, runLines).Prepare(ctx, held))
+	sqltest.Check(t, open(t, db.DSN, count).Prepare(ctx, sqltest.Request(2, "the control")))
+	db.Do(`SET GLOBAL server_id = @@global.server_id + 256`)
+	if err := open(t, db.DSN, count).Prepare(ctx, sqltest.Request(3, "k")); !strings.Contains(fmt.Sprint(err), "lost its row locks") {
+		t.Errorf("on what may be another server, Prepare = %v", err)
 	}
 }

@@ -50,6 +50,7 @@ type session struct {
 	store    *Store
 	id       uint64
 	version  string // the server's
+	server   string // see serverName
 	semiSync semiSync
 	conflict atomic.Pointer[error] // see watchRows
 	patience atomic.Int64          // see limitWaits
@@ -72,6 +73,8 @@ type session struct {
 	expected     traces // if only the store has left any
 	isTraced     bool   // they have been read once
 }
+
+func (c *session) serverName() string { return c.server }
 
 // IsValid implements [driver.Validator].
 func (c *session) IsValid() bool { return !c.spoiled.Load() && c.driverConn.IsValid() }
@@ -104,7 +107,7 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 	f := s.store.flavor
 	var level string
 	err := scan(ctx, c.driverConn, fmt.Sprintf(`SELECT CONNECTION_ID(), CONCAT('sql_select_limit = ', @@sql_select_limit, ', sql_big_selects = ', @@sql_big_selects + 0),
-		 @@%s, @@global.%[1]s, VERSION() LIMIT 1`, f.isolation), &c.id, &c.limits, &level, &c.serversLevel, &c.version)
+		 @@%s, @@global.%[1]s, VERSION(), %[2]s LIMIT 1`, f.isolation, serverName), &c.id, &c.limits, &level, &c.serversLevel, &c.version, &c.server)
 	if err == nil {
 		err = c.findSemiSync(ctx)
 	}
