@@ -146,6 +146,14 @@ func TestTheImageAndTheUnitServeMetricsOnlyOnLoopback(t *testing.T) {
 	}
 }
 
+// The program tries calls that an older systemd's list lacks, and does without those that fail.
+func TestTheUnitFailsAnUnlistedSystemCallAndDoesNotKillForIt(t *testing.T) {
+	unit := deployed("keelwright.service")
+	if strings.Contains(unit, "\nSystemCallFilter=") && !strings.Contains(unit, "\nSystemCallErrorNumber=ENOSYS\n") {
+		t.Error("the unit has a list of system calls, and any other would kill the acceptor")
+	}
+}
+
 func TestAlertRulesAndDashboardQueries(t *testing.T) {
 	promtool := needs(t, "promtool")
 	var dashboard struct {

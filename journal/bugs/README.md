@@ -1076,7 +1076,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [old-5](old-5-a-repeated-post-looks-unsent.md) | A call that ran looks unsent if its HTTP client repeats it | open |
 | [old-6](old-6-a-new-machine-trusts-a-revoked-acceptor.md) | A service or client on a new machine trusts a revoked acceptor | open |
 | [old-8](old-8-the-relay-trusts-an-unchecked-standby.md) | The relay can publish an event that a failover loses, or events out of order | open |
-| [old-9](old-9-calls-that-the-libraries-cannot-see.md) | A call that timed out in Java still counts, and a mounted transport in Python goes round the transaction | open |
+| [old-9](old-9-calls-that-the-libraries-cannot-see.md) | A call that timed out in Java still counts, and a mounted transport in Python goes round the transaction | partly open |
 | [old-11](old-11-old-programs-that-nothing-refuses.md) | Nothing refuses some programs of earlier builds, and an earlier repair can have hidden a lost move | open |
 | [old-12](old-12-mariadbs-binary-log-replays-a-commit-twice.md) | A replay of MariaDB's binary log can apply a commit twice | open |
 | [old-14](old-14-a-java-call-with-expect-hung.md) | A joined call from Java with `Expect: 100-continue` hung once | open |
@@ -1123,3 +1123,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-31006](conn-31006-two-servers-had-one-life.md) | After a failover between MySQL servers that started in the same second, the service took a row that its held part had locked | fixed |
 | [conn-31007](conn-31007-the-old-primary-vouched-for-lost-locks.md) | After a MySQL switchover, the service took a row that its held part had locked | fixed |
 | [conn-31008](conn-31008-an-outcome-waited-on-the-old-primary.md) | After a MySQL switchover, a committed part kept its locks for ten seconds | fixed |
+| [small-38002](small-38002-the-unit-killed-for-an-unlisted-call.md) | On an older systemd, the unit would kill an acceptor at each start | fixed |

@@ -6,4 +6,6 @@
 
 **Cause.** MariaDB does not reconcile XA with that log when it recovers. The fix of [case-1010](case-1010-a-crash-spoils-the-binary-log.md) only took the log out of [the guide's recipe](../../docs/guides/backups.md).
 
-**Test.** None yet.
+The guide's script now refuses a dump of MariaDB. A replay by hand is still wrong, and MariaDB still has no restore to a point in time.
+
+**Test.** `TestTheGuideRestoresMySQLToThePointOrFails` (`verify/docs`) shows the refusal. None shows the replay.
