@@ -144,6 +144,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [packet-size](packet-size.md): Every packet fits in 1,200 bytes.
 - [idle-sessions](idle-sessions.md): Keepalives and handshakes back off when there are many peers.
 - [thrifty-link](thrifty-link.md): Links to services send as few packets as they can.
+- [work-added-when-behind](work-added-when-behind.md): A repeat waits for what its receiver has said, in a closing, on the link and for keys.
 - [long-links](long-links.md): Where the time goes between zones.
 - [steering](steering.md): How a client chooses its coordinator.
 
