@@ -1106,7 +1106,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [check-35003](check-35003-an-active-group-passes-for-joining.md) | A group that the others know only as joining is not checked | open |
 | [ops-22011](ops-22011-an-older-authority-did-not-know-a-groups-size.md) | A revocation from an older copy of the authority failed while one newer acceptor was down | fixed |
 | [core-20005](core-20005-a-spare-with-a-full-disk-took-a-seat.md) | A spare whose disk was full was given a seat, and then exited | fixed |
-| [core-20003](core-20003-a-hung-disk-was-never-left-out.md) | In an odd group, a member whose disk hung was never left out | open, for eleven seconds |
+| [core-20003](core-20003-a-hung-disk-was-never-left-out.md) | In an odd group, a member whose disk hung was never left out | partly open |
 | [core-20004](core-20004-restarts-delay-leaving-out.md) | After a few restarts, an absent member is left out after 1.5 s and not half a second | open |
 | [load-24002](load-24002-shown-parts-keep-a-queue-going.md) | Where parts are shown, a short blackout cuts the rate for as long as the load lasts | open |
 | [load-24003](load-24003-large-payloads-delay-outcomes.md) | A burst of large payloads keeps locks for over five seconds | open |
