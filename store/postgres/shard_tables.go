@@ -90,13 +90,14 @@ func findRow(ctx context.Context, db sqlwork.Querier, slots []shard.Range, query
 	return found, err
 }
 
-// findUndeclared takes the names of the local tables. It passes over the tables of the server, of extensions and of
-// Keelwright, over partitions, which go with their parent, and over a schema that has another store.
+// findUndeclared takes the names of the local tables, and the schemas of the store's search_path. It passes over the tables of the server, of
+// extensions and of Keelwright, over partitions, which go with their parent, and over a neighbour's schema. That has another store, and
+// nothing shows that this service uses it, as it would if that store were its former one.
 const findUndeclared = `SELECT d.oid::regclass::text, '' FROM pg_class d JOIN pg_namespace n ON n.oid = d.relnamespace
 	WHERE d.relkind IN ('r', 'p') AND NOT d.relispartition AND d.relpersistence <> 't'
 	AND n.nspname NOT IN ('pg_catalog', 'information_schema') AND NOT starts_with(d.relname, 'keelwright_')
 	AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = d.oid AND deptype = 'e')
-	AND (n.nspname = current_schema()
+	AND (n.nspname = current_schema() OR n.nspname = ANY ($1::text::name[]) OR n.oid IN (SELECT c.relnamespace FROM ` + shardedTables + `)
 		OR NOT EXISTS (SELECT FROM pg_class WHERE relnamespace = n.oid AND relname = 'keelwright_claim'))
 	AND NOT ARRAY[d.oid::regclass::text, n.nspname || '.' || d.relname, n.nspname || '.*'] && coalesce(%s::text[], '{}')
 	AND d.oid NOT IN (SELECT c.oid FROM ` + shardedTables + `) ORDER BY 1`
@@ -108,7 +109,14 @@ func (t *slotTx) CheckDeclared(ctx context.Context) error {
 	if len(found) == 0 || err != nil {
 		return cmp.Or(err, errNoTables)
 	}
-	undeclared, err := t.Call(ctx, fmt.Sprintf(findUndeclared, found[0].Value))
+	var path []shard.Row // within the work, it has only the store's schema
+	if err := t.Outside(func(db sqlwork.Querier) (err error) {
+		path, err = sqlwork.ReadRows(ctx, db, `SELECT '', current_schemas(false)::text`)
+		return err
+	}); err != nil {
+		return err
+	}
+	undeclared, err := t.Call(ctx, fmt.Sprintf(findUndeclared, found[0].Value), string(path[0].Value))
 	return cmp.Or(err, sqlwork.RefuseUndeclared(undeclared, "keelwright_slot", "keelwright_local_tables"))
 }
 

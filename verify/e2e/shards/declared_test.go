@@ -40,6 +40,17 @@ func TestNoSlotMovesUntilEveryTableIsDeclared(t *testing.T) {
 			must(first.db.Exec(declare + `$$SELECT ARRAY['refunds']$$; CREATE SCHEMA crm; CREATE TABLE crm.refunds ()`))
 			refused("crm.refunds", nil)
 			must(first.db.Exec(declare + `$$SELECT ARRAY['refunds', 'crm.*']$$`))
+
+			// The service's former store has left its tables beside the application's. The control is the other shard's schema.
+			must(first.db.Exec(`CREATE SCHEMA former; CREATE TABLE former.keelwright_claim (); CREATE TABLE former.invoices ();
+				CREATE TABLE former.credits (); CREATE FUNCTION keelwright_slot(former.credits) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1'`))
+			refused("former.invoices", nil)
+			must(first.db.Exec(`DROP TABLE former.credits CASCADE`))
+			first.dsn += ",former" // which ends with the search_path
+			b.branches[0] = first
+			b.restart(0)
+			refused("former.invoices", nil)
+			must(first.db.Exec(`DROP TABLE former.invoices`))
 		} else {
 			first.extra = []mysql.Option{mysql.WithLocalTables("refunds")}
 			b.branches[0] = first
