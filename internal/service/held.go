@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/steps"
 )
@@ -34,6 +35,9 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 		}
 		return err
 	})
+	if err == nil {
+		err = h.p.guard(func() error { return h.p.checkBooksWhole(ctx, route.Service) })
+	}
 	if err == nil && h.p.failovers.counted.Load() {
 		err = h.p.failovers.vouch()
 	}
@@ -41,4 +45,16 @@ func (h *Host) tellWhatIsHeld(route steps.Route) {
 		reply.Failure = &protocol.Why{Cause: protocol.Failed, Reason: err.Error()}
 	}
 	h.respond(route, reply.Encode())
+}
+
+// checkBooksWhole objects to a restore that has yet to be repaired, since the store may then lack its half of a transaction
+// though it holds no part. It asks the store, because what this process reports may be a second behind.
+func (p *Participant) checkBooksWhole(ctx context.Context, service string) error {
+	r, err := p.restoreOf(ctx, service)
+	if r.At == 0 || err != nil {
+		return err
+	} else if whole, err := p.hasReached(ctx, mendedRestore, service, r.At); whole || err != nil {
+		return err
+	}
+	return loss.ErrUnrepaired
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/printable"
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -260,6 +261,8 @@ func objection(a answer, empty bool) error {
 		return err
 	case r.Failure != nil && r.Failure.Reason == shard.ErrMoving.Error():
 		return shard.ErrMoving
+	case r.Failure != nil && r.Failure.Reason == loss.ErrUnrepaired.Error():
+		return loss.ErrUnrepaired
 	case r.Failure != nil:
 		return fmt.Errorf("cannot read its store: %s", printable.String(r.Failure.Reason))
 	case r.Found && empty:

@@ -4,7 +4,7 @@
 // release. Instead the pause is checked, before the operator's function and after it:
 //
 //  1. Each acceptor that answers gives a stamp, which changes if it accepts a commit for the services, or may have missed one.
-//  2. Each store is then seen to hold no part, and no copy of another shard's rows. Any replica can tell, unless it has been superseded, so it is asked through a majority of each group.
+//  2. Each store is then seen to hold no part and no copy of another shard's rows, and to have no restore left to repair. Any replica can tell, unless it has been superseded, so it is asked through a majority of each group.
 //  3. A wide quorum of each group then still has the stamps of step 1.
 //
 // The second check compares with the same stamps. Take a transaction that ever commits. If an acceptor had accepted that by
