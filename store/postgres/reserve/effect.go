@@ -53,6 +53,8 @@ type effect struct {
 	Pin       *guard    // the guard that keeps the rows of a take or a claim in place
 	undoneBy  []string  // the columns that their abort relies on
 
+	event *eventArgs // if it adds one to an outbox
+
 	Custom    *Custom
 	signature uint32 // of a custom effect; it is saved after the arguments of each use
 }
@@ -386,7 +388,7 @@ func (r *Rows) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &effect{Kind: "insert", table: t, Label: t.name}
+	e := &effect{Kind: "insert", table: t, Label: t.name, event: r.eventIn(t)}
 	e.Name = fmt.Sprintf("insert %s(%s)", t.name, strings.Join(r.Columns, ","))
 	e.setParams(columns, 0)
 	if unlocked := cmp.Or(t.irregular, e.lockKeys(t, r.Columns)); unlocked != "" {
@@ -461,11 +463,15 @@ func (c *Custom) resolve(ctx context.Context, conn *pgx.Conn) (*effect, error) {
 		}
 		fmt.Fprintln(signature, p.baseType)
 	}
+	event, err := c.event()
+	if err != nil {
+		return nil, err
+	}
 	custom := *c
 	if custom.Declined == "" {
 		custom.Declined = c.Name + " could not be reserved"
 	}
-	e := &effect{Kind: "custom", Name: "custom " + c.Name, Custom: &custom, signature: signature.Sum32()}
+	e := &effect{Kind: "custom", Name: "custom " + c.Name, Custom: &custom, signature: signature.Sum32(), event: event}
 	e.setParams(params, 0)
 	return e, nil
 }

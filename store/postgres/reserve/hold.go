@@ -116,6 +116,9 @@ func (h *Hold) add(d declaration, numbers []int64, values []any) {
 	}
 	h.text = append(bytes.TrimSuffix(args, []byte(",")), ']')
 	h.uses = append(h.uses, use{e, h.text[start:]})
+	if e.event != nil {
+		h.lockEvent(e.event, values)
+	}
 }
 
 // encode returns the form that is saved with a held part: {"effect": [[argument, ...], ...], ...}.
