@@ -82,6 +82,14 @@ func (c *claim) keep(value []byte, retention time.Duration) {
 	}
 }
 
+// timeLeft returns how long a claim with some count must yet be kept. One with no retention of its own is given the usual one, whole.
+func timeLeft(count, age int64, usual time.Duration) time.Duration {
+	if count < ownRetention {
+		return usual
+	}
+	return time.Duration(min(count-ownRetention-age+ageStep.Milliseconds(), api.ForGood.Milliseconds())) * time.Millisecond
+}
+
 // ExpireClaims implements [keelwright.WorkStore].
 func (db *DB) ExpireClaims(ctx context.Context, retention time.Duration) error {
 	a := &db.age

@@ -360,20 +360,26 @@ func (t slotTx) drop(ctx context.Context, slots shard.Range, cursor []byte, chec
 	return next, err
 }
 
-func (t slotTx) Claims(_ context.Context, after, last []byte) ([]shard.Row, error) {
-	claims, _, err := t.db.scan(keptService, append(slices.Clip(after), 0), last, func([]byte) bool { return true })
-	for i := 0; i < len(claims) && err == nil; i++ {
-		d := decoder{rest: claims[i].Value}
-		claims[i].Value = d.state().value
+func (t slotTx) Claims(_ context.Context, after, last []byte) ([]shard.Claim, error) {
+	age, err := t.db.committed(keptService, ageKey)
+	if err != nil {
+		return nil, err
+	}
+	rows, _, err := t.db.scan(keptService, append(slices.Clip(after), 0), last, func([]byte) bool { return true })
+	claims := make([]shard.Claim, len(rows))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		d := decoder{rest: rows[i].Value}
+		s := d.state()
+		claims[i] = shard.Claim{Row: shard.Row{Key: rows[i].Key, Value: s.value}, Left: timeLeft(s.count, age.count, t.keyRetention)}
 		err = d.end()
 	}
 	return claims, err
 }
 
-func (t slotTx) PutClaims(ctx context.Context, claims []shard.Row) error {
+func (t slotTx) PutClaims(ctx context.Context, claims []shard.Claim) error {
 	return t.each(ctx, len(claims), func(tx *Tx, i int) error {
 		return tx.withRow(keptService, string(claims[i].Key), exclusive, func(c *claim) error {
-			c.keep(claims[i].Value, c.tx.keyRetention)
+			c.keep(claims[i].Value, max(c.tx.keyRetention, claims[i].Left))
 			return nil
 		})
 	})

@@ -56,7 +56,7 @@ var shardBugs = []bug{
 		{store, "if !seeded || err != nil {", "if !seeded || true {"},
 	}},
 	{"keys-stay-behind", "A slot moves without its idempotency keys.", []edit{
-		{shardHost, "return !movesWithSlot(c)", "return true"},
+		{shardHost, "return !movesWithSlot(c.Row)", "return true"},
 	}},
 	{"switch-of-another-move", "A shard takes the orders of a move that has been given up.", []edit{
 		{shard, "return r.Phase == p && r.Move == o.Move && r.Position == o.Position", "return r.Phase == p"},

@@ -31,7 +31,7 @@ func movesWithSlot(claim shard.Row) bool {
 }
 
 // exportKeys returns the next claims of some slots' keys, and the cursor for the rest.
-func exportKeys(ctx context.Context, tx shard.Tx, slots shard.Range, cursor []byte) (claims []shard.Row, next []byte, err error) {
+func exportKeys(ctx context.Context, tx shard.Tx, slots shard.Range, cursor []byte) (claims []shard.Claim, next []byte, err error) {
 	const width = 1 << (8 * slotBytes) / shard.Slots
 	if len(cursor) == 0 {
 		cursor = binary.BigEndian.AppendUint16(nil, uint16(slots.First-1)*width)
@@ -42,7 +42,7 @@ func exportKeys(ctx context.Context, tx shard.Tx, slots shard.Range, cursor []by
 		return nil, nil, err
 	}
 	next = claims[len(claims)-1].Key
-	return slices.DeleteFunc(claims, func(c shard.Row) bool { return !movesWithSlot(c) }), next, nil
+	return slices.DeleteFunc(claims, func(c shard.Claim) bool { return !movesWithSlot(c.Row) }), next, nil
 }
 
 // RecordBeside renames a key's record, so that it is in the slot of the key's first claim.

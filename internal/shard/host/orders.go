@@ -196,12 +196,13 @@ func (s *Shard) exportPage(ctx context.Context, tx shard.Tx, o shard.Order) (_ [
 			return nil, err
 		}
 	}
-	for {
-		var found []shard.Row
+	for claims := []shard.Claim(nil); ; {
+		var found []shard.Claim
 		var next []byte
 		if len(page.Next) > 0 && page.Next[0] == keysCursor {
 			found, next, err = exportKeys(ctx, tx, o.Range, page.Next[1:])
-			if page.Claims, page.Next = append(page.Claims, found...), nil; len(next) > 0 {
+			claims = append(claims, found...)
+			if page.Claims, page.Next = shard.PackClaims(claims), nil; len(next) > 0 {
 				page.Next = append([]byte{keysCursor}, next...)
 			}
 		} else if page.Rows, next, err = tx.Rows(ctx, o.Range, page.Next[min(1, len(page.Next)):]); err != nil {
@@ -228,8 +229,12 @@ func (s *Shard) importPage(ctx context.Context, tx shard.Tx, o shard.Order) erro
 	if err == nil && len(page.Rows) > 0 {
 		err = tx.PutRows(ctx, o.Range, page.Rows)
 	}
-	if err == nil && len(page.Claims) > 0 {
-		err = tx.PutClaims(ctx, page.Claims)
+	if err != nil {
+		return err
 	}
-	return err
+	claims, err := shard.UnpackClaims(page.Claims)
+	if len(claims) == 0 {
+		return err
+	}
+	return tx.PutClaims(ctx, claims)
 }

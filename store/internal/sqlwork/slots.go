@@ -131,7 +131,7 @@ func (s SlotStatements) Init(ctx context.Context, db Querier, record []byte) err
 func (s SlotStatements) Read(ctx context.Context, db Querier) ([][]byte, error) {
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
-	return valuesOf(ReadRows(ctx, db, s.between(slotKey(0), slotKey(shard.Slots), shard.Slots)))
+	return valuesOf(ReadRows(ctx, db, s.between("", slotKey(0), slotKey(shard.Slots), shard.Slots)))
 }
 
 // Absent returns the slots of which the store should have no rows.
@@ -168,8 +168,8 @@ func (s SlotStatements) Swap(ctx context.Context, db Querier, slots shard.Range,
 	return err
 }
 
-func (s SlotStatements) between(after, last []byte, limit int) string {
-	return fmt.Sprintf(`SELECT k, value FROM keelwright_claim WHERE k > `+s.Literal+` AND k <= `+s.Literal+` ORDER BY k LIMIT %d`, after, last, limit)
+func (s SlotStatements) between(moreColumns string, after, last []byte, limit int) string {
+	return fmt.Sprintf(`SELECT k, value`+moreColumns+` FROM keelwright_claim WHERE k > `+s.Literal+` AND k <= `+s.Literal+` ORDER BY k LIMIT %d`, after, last, limit)
 }
 
 // A Copier reaches the application's rows, within some work.
@@ -254,16 +254,34 @@ func (t SlotTx) Put(ctx context.Context, slots shard.Range, records [][]byte) er
 	return err
 }
 
-func (t SlotTx) Claims(ctx context.Context, after, last []byte) (claims []shard.Row, err error) {
-	err = t.Outside(func(db Querier) (err error) {
-		claims, err = ReadRows(ctx, db, t.between(after, last, pageRows))
-		return err
+func (t SlotTx) Claims(ctx context.Context, after, last []byte) (claims []shard.Claim, err error) {
+	err = t.Outside(func(db Querier) error {
+		rows, err := db.QueryContext(ctx, t.between(`, stamp, (SELECT coalesce(max(micros), 0) FROM keelwright_clock)`, after, last, pageRows))
+		if err != nil {
+			return err
+		}
+		defer rows.Close()
+		for size := 0; size < shard.PageBytes && rows.Next(); {
+			var c shard.Claim
+			var stamp sql.NullInt64
+			var clock int64
+			if err := rows.Scan(&c.Key, &c.Value, &stamp, &clock); err != nil {
+				return err
+			}
+			c.Left = timeLeft(stamp, clock, t.Session.KeyRetention)
+			claims, size = append(claims, c), size+len(c.Key)+len(c.Value)
+		}
+		return rows.Err()
 	})
-	return claims[:fitting(claims)], err
+	return claims, err
 }
 
-func (t SlotTx) PutClaims(ctx context.Context, claims []shard.Row) error {
-	_, err := t.Query(ctx, fmt.Sprintf(t.SlotStatements.Put, t.rows(claims, cmp.Or(Undated(t.Session.KeyRetention), "NULL"))))
+func (t SlotTx) PutClaims(ctx context.Context, claims []shard.Claim) error {
+	list := make([]string, len(claims))
+	for i, c := range claims {
+		list[i] = t.rows([]shard.Row{c.Row}, cmp.Or(Undated(max(t.Session.KeyRetention, c.Left)), "NULL"))
+	}
+	_, err := t.Query(ctx, fmt.Sprintf(t.SlotStatements.Put, strings.Join(list, ",")))
 	return err
 }
 
