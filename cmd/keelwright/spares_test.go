@@ -319,6 +319,8 @@ func TestReplacingASeatRevokesTheMachineThatHadIt(t *testing.T) {
 	c.kill(0)
 	c.awaitSeat(0, "spare-0-0")
 	c.serve(0, "")
+	c.eventually(fleetStatus, "acceptor-0 waits for a seat")
+	c.fails("replace c --acceptor 0 --with "+c.spare[1], "waits as a spare now") // ops-32009
 	c.kill(1)
 	c.awaitSeat(1, "acceptor-0")
 
