@@ -85,6 +85,7 @@ func forceWhatTwoLostDisksLeftLocked(t *testing.T, size int) {
 		t.Error("the service still holds its part")
 	}
 	s.fails(force+" --abort", "it has been forced before")
+	s.eventually("tx "+id.String()+admin, "an operator has had its services told that it committed")
 	cancel()
 	if err := errors.Join(<-served, db.Close()); err != nil {
 		t.Error(err)

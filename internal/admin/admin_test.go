@@ -137,6 +137,7 @@ func TestConclude(t *testing.T) {
 		"being driven":                   {[]*Transaction{accepted, &someTx}, Verdict{Outcome: "unknown", Coordinators: []uint16{1}, WaitingFor: []string{"yard"}}},
 		"beyond every member":            {[]*Transaction{{Undecidable: true}, {Undecidable: true}}, Verdict{Outcome: "unknown", Undecidable: true}},
 		"presumed, so a lookup may tell": {[]*Transaction{{Accepted: Presumed, Undecidable: true}}, Verdict{Outcome: "unknown", Orphaned: true, Presumed: true}},
+		"forced":                         {[]*Transaction{{Undecidable: true}, {Accepted: Presumed, Undecidable: true, Forced: "aborted"}}, Verdict{Outcome: "unknown", Undecidable: true, Forced: "aborted"}},
 		"the silent one may know":        {[]*Transaction{{Undecidable: true}, nil}, Verdict{Outcome: "unknown"}},
 		"one knows":                      {[]*Transaction{accepted, &someTx, {Outcome: "committed"}}, Verdict{Outcome: "committed"}},
 		"one has yet to expire it":       {[]*Transaction{{Outcome: "expired"}, {Outcome: "committed"}, {Outcome: "expired"}}, Verdict{Outcome: "committed"}},

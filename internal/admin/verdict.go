@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type Verdict struct {
 	Undecidable bool `json:"undecidable,omitempty"`
 	// Presumed means that the acceptors had no record of it, and have yet to hear from its services that none applied it.
 	Presumed bool `json:"presumed,omitempty"`
+	// Forced is the outcome that an operator has had the services told, while the acceptors know none of their own.
+	Forced string `json:"forced,omitempty"`
 }
 
 // Presumed is what a [Transaction] has accepted if its abort is only presumed.
@@ -49,6 +52,7 @@ func Conclude(answers []Answer[Transaction]) Verdict {
 		}
 		accepted = accepted || tx.Accepted != ""
 		pending.Presumed = pending.Presumed || tx.Accepted == Presumed && tx.Forced == ""
+		pending.Forced = cmp.Or(pending.Forced, tx.Forced)
 		if tx.Coordinating {
 			pending.Coordinators = append(pending.Coordinators, a.Acceptor)
 			if p := tx.Progress; p != nil && (pending.Progress == nil || p.Age > pending.Progress.Age) {
@@ -80,6 +84,8 @@ func (v Verdict) Summary() string {
 		return fmt.Sprintf("aborted (%s): no service applies its part.", strings.Join(why, ": "))
 	case v.Outcome == keelwright.Expired.String():
 		return "expired: it was decided too long ago to tell how, and may have committed."
+	case v.Forced != "":
+		return fmt.Sprintf("forced: the acceptors could not tell the outcome, and an operator has had its services told that it %s.", v.Forced)
 	case v.Undecidable:
 		return "unknown for good: a majority of the disks have been lost since it began, or it never did. See `keelwright force --help`."
 	case v.Presumed:
