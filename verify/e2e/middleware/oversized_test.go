@@ -58,3 +58,40 @@ func TestAServerWithoutKeelwrightThatPassesOnSuchAnErrorHasEscaped(t *testing.T)
 	older := w.dial(t, "billing", listener.Addr().String())
 	w.wantError(w.run(func(ctx context.Context) error { return older(ctx, "a") }), keelwright.ErrEscaped, "larger than max")
 }
+
+// twoByteHealth does its work, and then streams one message of two bytes.
+type twoByteHealth struct{ health }
+
+func (h twoByteHealth) Watch(r *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
+	if err := h.handle(stream.Context(), r.Service); err != nil {
+		return err
+	}
+	return stream.Send(&grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING})
+}
+
+func TestAStreamWhoseFirstMessageCannotBeSentHasNotEscaped(t *testing.T) {
+	watchWithin := func(t *testing.T, limit int, want error) {
+		w := newWorld(t, grpcProtocol("unary", false))
+		db, participant := w.open("billing")
+		server, listener := grpc.NewServer(kwgrpc.ServerOptions(participant, grpc.MaxSendMsgSize(limit))...), listen()
+		grpc_health_v1.RegisterHealthServer(server, twoByteHealth{health{handle: func(ctx context.Context, order string) error { return record(ctx, db, order) }}})
+		go server.Serve(listener)
+		defer server.Stop()
+		conn := must(grpc.NewClient(listener.Addr().String(), kwgrpc.DialOptions("billing", grpc.WithTransportCredentials(insecure.NewCredentials()))...))
+		defer conn.Close()
+		if err := w.run(func(ctx context.Context) error {
+			stream, err := grpc_health_v1.NewHealthClient(conn).Watch(ctx, &grpc_health_v1.HealthCheckRequest{Service: "a"})
+			for err == nil {
+				_, err = stream.Recv()
+			}
+			return nil
+		}); !errors.Is(err, want) {
+			t.Errorf("Run returned %v", err)
+		}
+	}
+	t.Run("control", func(t *testing.T) { watchWithin(t, 2, nil) })
+	t.Run("too large", func(t *testing.T) {
+		knownbug.Fails(t, "conn-31003")
+		watchWithin(t, 1, keelwright.ErrAborted)
+	})
+}
