@@ -1124,3 +1124,13 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-31007](conn-31007-the-old-primary-vouched-for-lost-locks.md) | After a MySQL switchover, the service took a row that its held part had locked | fixed |
 | [conn-31008](conn-31008-an-outcome-waited-on-the-old-primary.md) | After a MySQL switchover, a committed part kept its locks for ten seconds | fixed |
 | [small-38002](small-38002-the-unit-killed-for-an-unlisted-call.md) | On an older systemd, the unit would kill an acceptor at each start | fixed |
+| [ops-32008](ops-32008-a-former-stores-schema-hides-undeclared-tables.md) | After a change of stores, a move left an undeclared table's rows behind | fixed |
+| [ops-32006](ops-32006-a-pause-holds-beside-a-store-that-lacks-commits.md) | `keelwright pause` said that it held beside a restored store that lacked commits | fixed |
+| [conn-31004](conn-31004-a-reservations-events-lost-their-order.md) | With the reservation store, a key's events were published out of order | partly open |
+| [ops-32002](ops-32002-a-move-shortens-a-keys-retention.md) | A move gave a key the target's retention, and the key committed twice | fixed |
+| [ops-32009](ops-32009-replace-revokes-a-waiting-spare.md) | `replace` revoked a healthy machine that waited as the spare | fixed |
+| [ops-32005](ops-32005-tx-says-that-a-forced-transactions-disks-were-lost.md) | `keelwright tx` said of a forced transaction that most disks were lost | fixed |
+| [ops-32004](ops-32004-a-rolled-back-service-cannot-reach-a-seated-spare.md) | A service that went back to 0.1.0 could not reach the spares that held seats | a limit |
+| [ops-32007](ops-32007-an-old-sql-shard-does-not-refuse-to-start.md) | A SQL shard of 0.1.0 ran on without work after 0.2.0 had moved a slot | a limit |
+| [conn-31003](conn-31003-an-unsendable-message-was-called-escaped.md) | A gRPC stream whose first message cannot be sent gives `ErrEscaped`, though its handler had joined | open |
+| [conn-31005](conn-31005-a-bounded-pool-waits-for-itself.md) | In a bounded pool, a joined handler and ordinary requests wait for each other | open |
