@@ -1134,3 +1134,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-32007](ops-32007-an-old-sql-shard-does-not-refuse-to-start.md) | A SQL shard of 0.1.0 ran on without work after 0.2.0 had moved a slot | a limit |
 | [conn-31003](conn-31003-an-unsendable-message-was-called-escaped.md) | A gRPC stream whose first message cannot be sent gives `ErrEscaped`, though its handler had joined | open |
 | [conn-31005](conn-31005-a-bounded-pool-waits-for-itself.md) | In a bounded pool, a joined handler and ordinary requests wait for each other | open |
+| [small-38003](small-38003-a-table-that-lacks-some-rows.md) | A SQL store is served though one of its tables lacks some rows | open |
+| [small-38004](small-38004-some-repaired-events-get-new-ids.md) | A repair gives new ids to events that a reservation or a MySQL handler's prepared statement adds | open |

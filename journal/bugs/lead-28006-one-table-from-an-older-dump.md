@@ -15,7 +15,7 @@
 | A start raises nothing. | It must not wait for a lock that a held part may have. |
 | They use columns that exist. In PostgreSQL's fence, which has none, the counter is the key of a second row. | An earlier release opens the tables as before, and leaves the counters equal. |
 
-**What is left.**
+**What is left** is [small-38003](small-38003-a-table-that-lacks-some-rows.md):
 
 - A table from a dump that is younger than the last check, so from the service's last five seconds, or from a time when only an earlier release ran.
 - A table that lacks only some rows. That looks like one whose owner has deleted them, and only a checksum in every commit could tell.
