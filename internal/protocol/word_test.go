@@ -198,6 +198,7 @@ func TestAWordCoversTheLossesOfAGroupThatWasAway(t *testing.T) {
 	c.accept(lost, c.acceptors[3:]...)
 	n := c.serveVolume(data, 1)
 	c.runAmong(5*time.Second, c.acceptors[:3])
+	c.need(c.acceptors[0], n, c.acceptors[:3])
 	if c.pass(time.Second); !n.hasEveryKey() || c.stopsFor(n, lost) {
 		t.Error("the store needs a second word for one loss")
 	}

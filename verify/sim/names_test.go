@@ -87,3 +87,26 @@ func TestANewStoreWaitsOnlyForAWideQuorumAndOnlyOnce(t *testing.T) {
 		})
 	}
 }
+
+// The disk has been handed the record by four members, so it counts in the store's check. It has never met the sixth.
+func TestANewStoreWaitsThoughANewDiskHasTheRecord(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		w := newCalmWorld(1, func(p *plan) { p.size, p.claims, p.keys = 6, true, 250 })
+		w.play(t, func() {
+			p := w.stores[0].replicas[0]
+			p.switchedOff = true
+			w.healEverything()
+			w.runFor(2 * time.Second)
+			if w.keepAway(w.acceptors[5]); emptied {
+				w.acceptors[0].comeBackEmpty()
+			}
+			w.runFor(2 * time.Second)
+			w.keepAway(w.acceptors[4])
+			p.switchedOff = false
+			w.enforce()
+			if w.runFor(3 * time.Second); !p.machine.MayDeny() || p.machine.MayBegin() == emptied {
+				t.Errorf("whether a disk is new is %t, and the store awaits %q", emptied, p.machine.Awaits())
+			}
+		})
+	}
+}
