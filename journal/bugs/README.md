@@ -1136,3 +1136,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-31005](conn-31005-a-bounded-pool-waits-for-itself.md) | In a bounded pool, a joined handler and ordinary requests wait for each other | open |
 | [small-38003](small-38003-a-table-that-lacks-some-rows.md) | A SQL store is served though one of its tables lacks some rows | open |
 | [small-38004](small-38004-some-repaired-events-get-new-ids.md) | A repair gives new ids to events that a reservation or a MySQL handler's prepared statement adds | open |
+| [old-7](old-7-a-moved-stores-old-replica-and-copy.md) | After a store moves to another cluster, an old replica can commit for a second, and the setting admits a copy | open |
+| [old-15](old-15-a-replica-saw-a-restore-before-the-word.md) | A replica that saw a restore before it heard of the accepted loss stopped needlessly | fixed |

@@ -46,7 +46,7 @@ const virtual = "virtual"
 // withoutDeadlines are the checks that find the same however little CPU they get. Any other could
 // fail for want of it, and so seem to catch a bug.
 var withoutDeadlines = []string{
-	"transcripts", "shortcuts", "stories", "lost zones", "changes of size", "generations", "shares",
+	"transcripts", "the stores' record", "shortcuts", "stories", "lost zones", "changes of size", "generations", "shares",
 }
 
 // clockOf returns the half of the work to which a check belongs. No check at all counts as real.

@@ -17,6 +17,15 @@ var recordBugs = []bug{
 	{"restart-is-handed-no-commits", "A member that returns is not handed the commits of closed epochs.", []edit{
 		{protocol, "\t\treturn pastClosing\n", "\t\treturn false && pastClosing\n"},
 	}},
+	{"new-disk-is-informed-first", "A new disk is informed before it has saved the uncovered commits.", []edit{
+		{protocol, "s != nil && s.piecesSaved < c.after {", "s != nil && s.piecesSaved < c.after && false {"},
+	}},
+	{"partial-disk-denies-a-service", "A disk that lacks the record says that a service does not exist.", []edit{
+		{protocol, "if !ps.hasRecord() {", "if false {"},
+	}},
+	{"void-dispute-stops-a-replica", "A replica stops for a loss that an operator had already accepted.", []edit{
+		{protocol, "s.veteran && s.lack.Writer == s.own.Writer && ", "false && "},
+	}},
 	{"one-home-group", "A count goes to one group alone.", []edit{
 		{protocol, "homes[:min(len(homes), 2)]", "homes[:min(len(homes), 1)]"},
 	}},

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/keelwright/keelwright/internal/protocol"
 )
 
 // This is the story of the seeds 13064000187 and 13077000011. A coordinator accepts a commit and is cut off, the others
@@ -40,12 +42,21 @@ func TestAStoreThatKeepsNoNotesHearsOfAnAbortAgainWithoutABallot(t *testing.T) {
 		rejoin()
 		bringBack()
 		w.spare(true)
-		w.keepAway(others[3:]...)
+		oneMoreIsBack := w.keepAway(others[3])
+		w.keepAway(others[4])
 		for _, p := range w.processes {
 			p.end()
 		}
 		others[0].comeBackEmpty()
-		if !w.commitsSoon() {
+		p, part, doubted := s.replicas[0], protocol.Part{ID: tx.ID, Service: w.services[0]}, false
+		for end := w.now + settleTime; w.now < end; w.runFor(100 * us) {
+			doubted = doubted || p.machine.Lacks(part)
+		}
+		if !doubted || p.machine.Lacks(part) {
+			t.Fatalf("whether the part was in doubt is %t, and whether it still is is %t", doubted, p.machine.Lacks(part))
+		}
+		// New work waits for a fourth disk that has the stores' record.
+		if oneMoreIsBack(); !w.commitsSoon() {
 			t.Errorf("nothing commits, and the service awaits %q", s.replicas[0].machine.Awaits())
 		}
 	})
