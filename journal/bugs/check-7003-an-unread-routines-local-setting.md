@@ -1,7 +1,7 @@
 # check-7003. In PostgreSQL, the local setting of a routine that cannot be read lasts until the vote
 
 **Open,** since a fix is left to try: the store could refuse a further transaction after such a routine. It had been called a limit. Verdict of a second reading (model-labelled): a trade-off. The server lists no custom setting, so the store could only refuse every further database transaction that follows any routine in C.
-Its test is `TestALocalSettingThatOnlyItsReaderNamesDoesNotReachIt` (`store/postgres`). It shows what is detected, and none shows the wrong answer.
+Its test is `TestALocalSettingThatOnlyItsReaderNamesDoesNotReachIt` (`store/postgres`). It shows what is detected. `TestAnUnreadRoutinesLocalSettingEndsWithItsStatement` shows the wrong answer, and is expected to fail.
 
 [The design](../real-session.md#what-is-left-and-why) has the argument.
 

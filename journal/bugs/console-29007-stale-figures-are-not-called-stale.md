@@ -4,6 +4,6 @@
 
 **How it showed.** A transaction's page was open when the console was stopped, and it only faded. Behind a proxy it said "Bad Gateway".
 
-**Cause.** It has not been traced.
+**Cause.** The word is only in the page's header, which scrolls out of view.
 
-**Test.** None yet.
+**Test.** `TestAPageSaysWhereItsReaderLooksThatItIsStale` (`cmd/keelwright`), which is expected to fail.

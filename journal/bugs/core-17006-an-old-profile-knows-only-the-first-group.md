@@ -9,4 +9,4 @@ The run passes with one acceptor of the first group left, and so do services who
 
 **Until it is fixed,** hand out the new profiles after adding a group. **A fix** would keep the last layout beside the store or the profile. It was not tried.
 
-**Test.** None is marked.
+**Test.** `TestARestartedServiceFindsAGroupThatIsNewerThanItsProfile` (`cmd/keelwright`), which is expected to fail.

@@ -21,3 +21,5 @@ Nothing in them differs until that start. A table that is made or declared after
 **Tests.** `TestANewShardTakesNoWriteBeforeItsTablesAreGuarded` and `TestANewShardRefusesOtherWritersFromItsStartOrDoesNotStart` (`verify/e2e/shards`). `TestANewShardStartsOnlyOnEmptyTables` shows the limit, and what is detected.
 
 **Cost.** A later shard's `Start` waits for its database. A new one's migrations through its own pool need a majority of the acceptors. A database that has never been served keeps the guards, even if the acceptors refuse its name.
+
+`TestAShardsNewTableTakesNoRowOfAnotherShard` shows what is open, and is expected to fail.

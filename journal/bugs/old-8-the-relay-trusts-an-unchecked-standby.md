@@ -7,4 +7,4 @@ In PostgreSQL, events of one key can be published out of order if the table's se
 
 **A fix** for the first would be to refuse a standby that no store has checked. It was not tried.
 
-**Test.** None yet.
+**Test.** `TestEventsKeepTheirOrderThoughTheirSequenceIsSetBack` (`verify/e2e/outbox`), which is expected to fail. None shows the standby yet.

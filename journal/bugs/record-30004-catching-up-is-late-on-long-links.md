@@ -8,4 +8,4 @@
 
 **A fix** would be to close a run of unused epochs in one ballot. It was not tried.
 
-**Test.** None yet.
+**Test.** `TestAGroupCatchesUpWithinFiveSecondsOfABlackout` (`verify/sim`), which is expected to fail. It takes 12 s in virtual time, so the busy machine was not the cause.

@@ -15,3 +15,5 @@ To refuse a server that has a reader would refuse every asynchronous replica and
 **What is done.** [The guide](../../docs/guides/mariadb.md#what-to-avoid) and the choice of stores say so, and name the outbox's relay as the safe feed. `Open` warns if more sessions follow the log than there are semi-synchronous standbys. It does not see a reader that comes later.
 
 **Tests.** `TestAnAbortedPartIsInTheBinaryLogAndInNoTable` and `TestOpenWarnsOfAnUnknownReaderOfTheBinaryLog`.
+
+`TestAnUnknownReaderOfTheBinaryLogIsSentNoAbortedRow` is expected to fail.

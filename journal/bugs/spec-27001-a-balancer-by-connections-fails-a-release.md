@@ -9,4 +9,4 @@ With `Connection: close` on every reply while `Ready` failed, none of 8,401 was.
 
 **A fix** would be for the middleware to close each connection after its reply, from `Drain` on. The libraries seem to need the same. It was not tried.
 
-**Test.** None yet.
+**Test.** `TestCallersLeaveTheirConnectionsToAReplicaThatDrains` (`keelwrighttest`), which is expected to fail. It shows that the connections stay, and not the race with `Shutdown`.

@@ -11,7 +11,7 @@ import (
 	"github.com/keelwright/keelwright/store/internal/sqltest"
 )
 
-// This is a stated limit, report-2. If a server ever stops doing this, the guide's warning can go.
+// This is the cause of report-2. If a server ever stops doing this, the guide's warning can go.
 func TestAnAbortedPartIsInTheBinaryLogAndInNoTable(t *testing.T) {
 	t.Parallel()
 	pair, ctx, req := dialect.Pair(t), t.Context(), sqltest.Request(1, "never happened")
