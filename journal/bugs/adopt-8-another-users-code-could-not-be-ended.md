@@ -15,3 +15,5 @@
 **Tests.** That one, with the grant, and `TestCodeThatTheStoreCouldNotInterruptIsRefused`.
 
 **Cost.** Two queries in each survey.
+
+No marked test shows what is open yet.

@@ -11,3 +11,5 @@
 **What is open.** In steps 1.5% still fail on 300 rows, and none on 3,000. A client that makes no slow calls itself gains nothing.
 
 **Tests.** `TestAKeysServiceLocksNoRowForASlowOneUntilItsLeaseWouldEnd` (`internal/protocol`), `TestASlowServiceDelaysTheWorkThatWantsItsCallersRowsAndFailsHardlyAny` (`internal/client`) and `TestASlowHolderDoesNotLeaveItsKeyContended` (`store/embedded`).
+
+No marked test shows what is open yet.

@@ -28,3 +28,5 @@ In MariaDB and MySQL, concurrent statements now share one look, which begins aft
 | A function that reads the slots with its owner's rights. | It would serve any login, but is a new object in every shard's schema. Not tried. |
 
 **Tests.** In `verify/e2e/shards/new_table_test.go`: the two that begin with `TestARoleWithoutTheStoresTables`, `TestOnlyTheQueriesOfAReadOnlyTransactionNeedNoGuard` and `TestATableThatIsNewAtAFirstShardTakesNoRowOfASlotThatHasLeft`. What is still open has none.
+
+No marked test shows what is open yet.

@@ -16,3 +16,5 @@ On 32 cores the scenario itself settled in 4.0 s at 15,000 a second. **At its fu
 Seven had collapsed before any fault, so they cannot tell the versions apart. The two slowest led to [time-4201](time-4201-parts-without-room-were-vetoed-slowly.md).
 
 **Test.** `TestAFleetThatIsSlowToReconnectSettlesInTime` (`verify/fleet`). Its callers are now answered in time, and that case must pass. An earlier build had them wait for 5.8 s, for a service that held nothing, and no rule prevents that. Services cost nothing there, so only `scenarios/fleet.toml` shows a saturated machine.
+
+No marked test shows what is open yet.

@@ -13,3 +13,5 @@ Half a minute later, once disks had been emptied too, 431 lookups of one epoch s
 Two repeats with that seed passed.
 
 **Test.** Only that scenario looks for it.
+
+No marked test shows what is open yet.

@@ -13,3 +13,5 @@
 **Test.** `TestAnIdleRelayPollsTwiceASecondUntilAnEventIsAdded` counts polls. Through a proxy, an idle PostgreSQL store with no relay was counted at 18 statements a second, over 20 s.
 
 **Cost.** After a quiet minute, the first event that another process adds may wait half a second.
+
+No marked test shows what is open yet.

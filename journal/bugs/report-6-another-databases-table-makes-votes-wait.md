@@ -9,4 +9,4 @@ In MySQL, beside 4,000 tables and two changes a second, the p90 rose from 29 ms 
 
 **A fix** would be to survey only what the service's user can reach, with what its triggers and cascades lead to. It was not tried.
 
-**Test.** None yet.
+**Test.** `TestNoVoteWaitsForTheCatalogAfterATableIsMadeInAnotherDatabase` (`store/mysql`), which is expected to fail.

@@ -13,3 +13,5 @@ So the time was lost in `Abort`, which logged no error. About a hundred other ab
 - b22b59e9 made `Identity` read three more tables. By reading, each of those statements gives way to maintenance at once, so it is not the cause. The seed was not run without that commit.
 
 **Test.** Only that scenario looks for it. It was not repeated.
+
+No marked test shows what is open yet.
