@@ -135,6 +135,11 @@ func (p product) Serve(ctx context.Context, n Node, store keelwright.Store, trac
 		shardedSince = 1
 	}
 	losses, _ := strconv.ParseUint(os.Getenv(EnvDiskLosses), 10, 64)
+	if losses > 0 { // so that the run shows what the loss does to keys too
+		for _, service := range serviceNames(n) {
+			word.FreeKeys(store, service)
+		}
+	}
 	return keelwright.Serve(ctx, n.Profile(), store, word.For(n.Profile(), store, losses), keelwright.WithLogger(p.logger), keelwright.WithTrace(trace), keelwright.WithShards(shardedSince),
 		keelwright.WithSharedKeys()) // the clients retry each other's bookings
 }
