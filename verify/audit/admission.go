@@ -3,14 +3,16 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -53,41 +55,38 @@ func (r *rig) admit(refused refusal) {
 	r.start(refused.name)
 	r.random = script
 	if r.Habits.Bookings {
-		r.restored[unsharded(refused.service)] = true
-		r.listing.Go(func() {
-			time.Sleep(2 * time.Second)
-			r.list(unsharded(refused.service)) // which the script's next fault may cut short
-		})
+		r.list(unsharded(refused.service)) // which the script's next fault may cut short
 	}
 }
 
-// list runs `keelwright lost`, and returns the stores that still take no new key. This operator never frees any, so nothing
-// excuses a key's second commit.
-func (r *rig) list(service string) (held []string, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, r.binary, "lost", service, "--profile", "cluster/admin.toml", "--json")
-	var stderr strings.Builder
-	cmd.Dir, cmd.Stderr = r.dir, &stderr
-	out, _ := cmd.Output() // it fails while anything is left to repair
-	var report struct {
-		Held []string `json:"keys_held"`
+// list starts `keelwright lost`, once the service has had time to connect. This operator never frees any keys, so nothing excuses
+// a key's second commit.
+func (r *rig) list(service string) {
+	if earlier := r.listings[service]; earlier != nil {
+		earlier.signal(syscall.SIGKILL)
+		<-earlier.done
 	}
-	if json.Unmarshal(out, &report) != nil {
-		return nil, fmt.Errorf("keelwright lost %s: %s", service, stderr.String())
-	}
-	return report.Held, nil
+	const script = `sleep 2; exec "$0" lost "$1" --profile cluster/admin.toml --json >"lost-$1.json"`
+	r.listings[service] = r.spawn("lost-"+service, true, exec.Command("sh", "-c", script, r.binary, service))
 }
 
-// listLosses comes once everything is mended.
+// listLosses comes once everything is mended, and records the stores that still take no new key.
 func (r *rig) listLosses() {
-	r.listing.Wait()
-	for service := range r.restored {
-		held, err := r.list(service)
-		if err != nil {
-			panic(abandon{err})
+	for service := range r.listings {
+		r.list(service)
+	}
+	for service, p := range r.listings {
+		select {
+		case <-p.done: // it fails while anything is left to repair
+		case <-time.After(4 * patience):
 		}
-		for _, store := range held {
+		var report struct {
+			Held []string `json:"keys_held"`
+		}
+		if out, _ := os.ReadFile(filepath.Join(r.dir, p.name+".json")); json.Unmarshal(out, &report) != nil {
+			panic(abandon{fmt.Errorf("keelwright lost %s gave no list: %s", service, r.log(p.name))})
+		}
+		for _, store := range report.Held {
 			r.record.add(event{Kind: keysHeld, Node: store})
 		}
 	}

@@ -89,8 +89,7 @@ type rig struct {
 	book               *lockBook
 	refusals           chan refusal // which wait for the operator
 
-	restored map[string]bool // the services that the operator must list
-	listing  sync.WaitGroup
+	listings map[string]*process // the latest `keelwright lost` of each restored service
 
 	mu        sync.Mutex
 	processes map[string]*process
@@ -119,7 +118,7 @@ func play(binary, dir string, s settings, script func(*rig)) {
 		current:     map[string]bool{inspector: true},
 		processes:   map[string]*process{},
 		environment: map[string]string{},
-		restored:    map[string]bool{},
+		listings:    map[string]*process{},
 		refusals:    make(chan refusal, 64),
 		links:       map[string]*link{},
 		standbys:    map[string]standby{},
