@@ -1138,3 +1138,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [small-38004](small-38004-some-repaired-events-get-new-ids.md) | A repair gives new ids to events that a reservation or a MySQL handler's prepared statement adds | open |
 | [old-7](old-7-a-moved-stores-old-replica-and-copy.md) | After a store moves to another cluster, an old replica can commit for a second, and the setting admits a copy | open |
 | [old-15](old-15-a-replica-saw-a-restore-before-the-word.md) | A replica that saw a restore before it heard of the accepted loss stopped needlessly | fixed |
+| [keys-34002](keys-34002-a-shard-withheld-a-new-parts-confirmation.md) | After a repair, a shard once would not confirm a new part | open |
