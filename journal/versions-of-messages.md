@@ -61,3 +61,14 @@ A dialer that refused its listener logged an error at each try, 641 lines in a m
 ## Tests
 
 `internal/wire/testdata` has envelopes that `3970b333` wrote, which must pass through version 6 unchanged. The simulator has seeds in which processes speak version 5 until they restart. They run today's rules, so only `verify/e2e/upgrade` and the audit meet the earlier code.
+
+## Version 7, and the end of version 5 on the link
+
+**The problem.** `aeb32630` counts as released, so its version 6 is fixed, and the fixes to a store's check need new fields. A third version on the link would have meant teaching 0.1.0 each fix, or keeping its wrong answers while it is connected.
+
+**What was built.** `codec.since` leaves a field out of an earlier version, and a record is still saved in the oldest version that has room for it. A peer that offers no protocol in its handshake is refused, and told why.
+That one test replaces three ways of telling older programs apart, and it also catches the acceptors and clients of `9d016a19`, which those could not. The code that kept 0.1.0 away from spares and from series that leave a member out is gone, with its two tests.
+
+**What went wrong.** The refusal first shared the node's bound of one warning a second. Eight old programs knocked at steady intervals, and one acceptor's turn never came in 250 warnings. Each is now logged once.
+
+**What stays.** `v5.go` still has the forms of some messages that are never saved. Disks are written in that version, so it was left whole.
