@@ -21,6 +21,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/keelwright/keelwright"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/middleware/kwhttp"
 	"github.com/keelwright/keelwright/middleware/kwprom"
 	"github.com/keelwright/keelwright/store/embedded"
@@ -177,4 +178,17 @@ func TestOperatorsAreToldOfAJoinedHandlersDecline(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFunctionThatFailsByItselfAfterADeclineIsShownAsFailed(t *testing.T) {
+	knownbug.Fails(t, "adopt-5")
+	w := newWorld(t, httpProtocol)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(kwprom.Client(w.client))
+	vessel := w.start("vessel", 1, func(context.Context, *sql.DB, string) error { return errors.New("sold out") })
+	w.wantError(w.run(func(ctx context.Context) error {
+		w.wantError(vessel.call(ctx, "full"), errStatus, "")
+		return errChangedMind
+	}), errChangedMind, "")
+	w.wantMetrics(registry, `client_tries_total{cause="failed",participant="",result="failed"} 1`)
 }
