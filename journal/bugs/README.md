@@ -1128,7 +1128,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [ops-32006](ops-32006-a-pause-holds-beside-a-store-that-lacks-commits.md) | `keelwright pause` said that it held beside a restored store that lacked commits | fixed |
 | [conn-31004](conn-31004-a-reservations-events-lost-their-order.md) | With the reservation store, a key's events were published out of order | partly open |
 | [ops-32002](ops-32002-a-move-shortens-a-keys-retention.md) | A move gave a key the target's retention, and the key committed twice | fixed |
-| [ops-32009](ops-32009-replace-revokes-a-waiting-spare.md) | `replace` revoked a healthy machine that waited as the spare | fixed |
 | [ops-32005](ops-32005-tx-says-that-a-forced-transactions-disks-were-lost.md) | `keelwright tx` said of a forced transaction that most disks were lost | fixed |
 | [ops-32004](ops-32004-a-rolled-back-service-cannot-reach-a-seated-spare.md) | A service that went back to 0.1.0 could not reach the spares that held seats | a limit |
 | [ops-32007](ops-32007-an-old-sql-shard-does-not-refuse-to-start.md) | A SQL shard of 0.1.0 ran on without work after 0.2.0 had moved a slot | a limit |

@@ -1,6 +1,6 @@
 # adopt-5. A joined handler's decline was shown as a fault
 
-**Partly open,** as its end says, and no marked test shows that part yet.
+**Partly open,** as its end says. `TestAFunctionThatFailsByItselfAfterADeclineIsShownAsFailed` shows that part, and is expected to fail.
 
 **How it showed.** A handler declined with "sold out", and its caller turned the 409 into an error of its own. `keelwright why` said only "failed", and the try counted towards `KeelwrightTriesFailing`.
 

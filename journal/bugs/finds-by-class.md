@@ -31,26 +31,26 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 478 | 18 | 8 | 1 | 505 |
-| security | 57 | 8 | 1 | 0 | 66 |
-| stop | 132 | 36 | 0 | 0 | 168 |
-| late | 44 | 37 | 0 | 0 | 81 |
-| failure | 126 | 37 | 0 | 3 | 166 |
-| report | 32 | 11 | 0 | 0 | 43 |
+| wrong | 513 | 23 | 8 | 1 | 545 |
+| security | 58 | 7 | 1 | 0 | 66 |
+| stop | 141 | 36 | 1 | 0 | 178 |
+| late | 45 | 38 | 0 | 0 | 83 |
+| failure | 130 | 40 | 0 | 3 | 173 |
+| report | 36 | 12 | 1 | 0 | 49 |
 | cost | 11 | 7 | 0 | 0 | 18 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 901 | 154 | 9 | 4 | 1068 |
+| total | 955 | 163 | 11 | 4 | 1133 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 41 | 11 | 2 | 0 | 54 | 24 |
-| security | 8 | 4 | 0 | 0 | 12 | 4 |
-| stop | 22 | 11 | 0 | 0 | 33 | 15 |
-| late | 4 | 11 | 0 | 0 | 15 | 2 |
-| failure | 13 | 13 | 0 | 0 | 26 | 11 |
-| report | 9 | 10 | 0 | 0 | 19 | 5 |
+| wrong | 76 | 16 | 2 | 0 | 94 | 49 |
+| security | 9 | 3 | 0 | 0 | 12 | 4 |
+| stop | 30 | 12 | 1 | 0 | 43 | 21 |
+| late | 5 | 12 | 0 | 0 | 17 | 2 |
+| failure | 16 | 17 | 0 | 0 | 33 | 13 |
+| report | 13 | 11 | 1 | 0 | 25 | 7 |
 | cost | 4 | 6 | 0 | 0 | 10 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 101 | 66 | 2 | 0 | 169 | 61 |
+| total | 153 | 77 | 4 | 0 | 234 | 96 |

@@ -9,4 +9,4 @@ It exited 0, but had also revoked the waiting machine. When another member died,
 
 **Fix.** It now refuses that too, and says to let the machine take the seat, or to stop it first. It costs nothing else.
 
-**Test.** `TestASpareTakesASeatAndTheMemberThatLostItBecomesOne` (`cmd/keelwright`) checks the refusal. There the seat is filled, since an empty one would go to that spare within seconds. The search's script has the empty seat, and now stops at the refusal.
+**Test.** `TestASpareTakesASeatAndTheMemberThatLostItBecomesOne` (`cmd/keelwright`) and `TestReplacingASeatRevokesTheMachineThatHadIt` check the refusal. There the seat is filled, since an empty one would go to that spare within seconds. The search's script has the empty seat, and now stops at the refusal.
