@@ -39,17 +39,17 @@ func servicesOf(id keelwright.ID, roster []byte) []string {
 // A glossary has the services whose rows a replica has committed in one life of the server. After a failover those may be missing.
 type glossary struct {
 	mu    sync.Mutex
-	life  uint64
+	life  string
 	saved map[string]bool
 }
 
-func (g *glossary) hasAll(life uint64, services []string) bool {
+func (g *glossary) hasAll(life string, services []string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return life == g.life && !slices.ContainsFunc(services, func(service string) bool { return !g.saved[service] })
 }
 
-func (g *glossary) add(life uint64, services []string) {
+func (g *glossary) add(life string, services []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if life != g.life || g.saved == nil {

@@ -23,7 +23,7 @@ type petition struct {
 
 // A clearance answers some petitions.
 type clearance struct {
-	life    uint64            // see serverLife
+	life    string            // see serverLife
 	current *survey           // nil if the latest is not
 	floors  map[string]string // by series
 }
@@ -110,8 +110,8 @@ func (s *Store) clear(petitions []petition) (c clearance, _ error) {
 		steps = append(steps, do(`INSERT IGNORE INTO keelwright_copy VALUES `+strings.Join(copies, ",")))
 	}
 	err = s.flavor.together(ctx, conn, nil, steps...)
-	if now.readOnly || errors.Is(err, errReadOnly) || number(err) == outOfRange { // a new connection may reach the new primary
-		retire(conn)
+	if now.readOnly || errors.Is(err, errReadOnly) || number(err) == outOfRange {
+		s.leave(conn)
 		return c, errReadOnly
 	}
 	if err != nil {

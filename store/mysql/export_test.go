@@ -1,6 +1,9 @@
 package mysql
 
-var Split = split
+var (
+	Split    = split
+	IsOfLife = isOfLife
+)
 
 // PretendTestedUpTo has the stores take a later series of MySQL for untested, until undo is called.
 func PretendTestedUpTo(major, minor int) (undo func()) {

@@ -3,7 +3,6 @@ package mysql
 import (
 	"context"
 	"crypto/sha256"
-	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"fmt"
@@ -19,14 +18,9 @@ import (
 // failover frees a row that a part has only locked, and nothing says whether there was one. All joined work, and any handler or step
 // that may have locked a row and not changed it, therefore notes the server's life in a row of its own. In any later life, nothing is prepared while it is held.
 
-const (
-	// serverStart is the second in which the server started, and one byte of the id that it had then. Two servers may share both.
-	serverStart, startBits = `(UUID_SHORT() >> 24)`, 40
-	serverHash             = `(CRC32(@@global.server_id) >> 12)`
-
-	// serverLife is different after a restart or a failover.
-	serverLife = `(` + serverStart + ` | ` + serverHash + ` << 40)`
-)
+// serverLife is different after a restart or a failover. It is a hash of the server's name, and the time at which it started.
+// UUID_SHORT() has that time, but only one byte of the id that the server had then. It comes last, where 0.2.0 looks for it.
+const serverLife = `CAST(CONCAT(HEX(CRC32(` + serverName + `)), ' ', UUID_SHORT() >> 24) AS BINARY)`
 
 var errLostLocks = fmt.Errorf("%w: the server has restarted or failed over, and a part that has lost its row locks is still held", keelwright.ErrConflict)
 
@@ -37,10 +31,9 @@ func locksKey(part keelwright.Part) []byte {
 }
 
 // noteLocks returns the statement that writes that row, given SQL for its key. The locker is the global part of the
-// work's name, or else from [Store.lockerOf]. The start comes last and alone, where 0.2.0 looks for it.
+// work's name, or else from [Store.lockerOf].
 func (t *transaction) noteLocks(key, locker string) string {
-	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (%s, '%s #%d %d')`,
-		key, locker, t.session.life>>startBits, t.session.life&(1<<startBits-1))
+	return fmt.Sprintf(`INSERT INTO keelwright_work (part, xid) VALUES (%s, '%s %s')`, key, locker, t.session.life)
 }
 
 // lockerOf stands for the name of a handler's transaction, which is too long for that row.
@@ -49,14 +42,49 @@ func (s *Store) lockerOf(xid string) string {
 	return fmt.Sprintf("%s%x", s.scope, sum[:16])
 }
 
-// checkLocks comes before the use of each new connection for a handler, since no connection outlives its server.
-// It asks that connection's own server, since after a switchover the store's others may still lead to the one that has the locks.
-func (s *Store) checkLocks(ctx context.Context, server string) error {
-	conn, err := s.outcomesOn(ctx, server)
+// isOfLife reports whether such a row was written in a life. One from 0.2.0 has only the time.
+func isOfLife(row, life string) bool {
+	_, noted, _ := strings.Cut(row, " ")
+	_, started, _ := strings.Cut(life, " ")
+	return noted == life || noted == started
+}
+
+// A lockCheck says when it was found that no held part has lost its locks.
+type lockCheck struct {
+	term       uint64
+	promotions int64
+}
+
+// checkLocks comes before the first use of a connection for the application's SQL, and takes its [serverName]. No connection
+// outlives its server, so the finding is good for as long as that stays the primary.
+func (s *Store) checkLocks(ctx context.Context, server string) (found lockCheck, err error) {
+	if found, err = s.lookForLostLocks(ctx, server); errors.Is(err, errOtherServer) { // the store's connection may be the stale one
+		return s.lookForLostLocks(ctx, server)
+	}
+	return found, err
+}
+
+// lookForLostLocks asks on a connection of the store's, which has the settings that the questions need.
+func (s *Store) lookForLostLocks(ctx context.Context, server string) (found lockCheck, _ error) {
+	conn, err := s.outcomes.Conn(ctx)
 	if err != nil {
-		return err
+		return found, err
 	}
 	defer conn.Close()
+	found.term = s.term.Load()
+	var name, life string
+	var readOnly bool
+	switch err := s.flavor.together(ctx, conn, nil, countPromotions(&found.promotions),
+		ask(`SELECT `+serverName+`, `+serverLife+`, @@read_only = 1`, &name, &life, &readOnly)); {
+	case err != nil:
+		return found, err
+	case name != server:
+		s.leave(conn)
+		return found, errOtherServer
+	case readOnly: // a standby may yet receive such a part
+		s.leave(conn)
+		return found, errReadOnly
+	}
 	var held []string
 	err = eachPrepared(ctx, conn, func(xid string, format int64, locker string) {
 		if !strings.HasPrefix(locker, s.scope) && !strings.HasPrefix(locker, s.shortScope) {
@@ -68,44 +96,63 @@ func (s *Store) checkLocks(ctx context.Context, server string) error {
 		held = append(held, fmt.Sprintf("xid LIKE X'%x'", locker+" %"))
 	})
 	if err != nil || len(held) == 0 {
+		return found, err
+	}
+	var row string
+	var lost bool
+	err = read(ctx, conn, dirty, s.flavor.impatiently(`SELECT xid FROM keelwright_work WHERE `+strings.Join(held, " OR ")), []any{&row}, func() {
+		lost = lost || !isOfLife(row, life)
+	})
+	if lost {
+		return found, errLostLocks
+	}
+	return found, err
+}
+
+// checkSession is the check of each new connection for parts.
+func (s *Store) checkSession(ctx context.Context, conn driver.Conn) (_ driver.Conn, err error) {
+	c := conn.(*session)
+	c.checked, err = s.checkLocks(ctx, c.server)
+	c.isCurrent = func(context.Context) bool { return s.term.Load() == c.checked.term }
+	return c, err
+}
+
+// A lockCheckedConn is one of the application's own connections. Its statements would have waited for those rows.
+type lockCheckedConn struct {
+	*leasedConn
+	term uint64 // in which it was last checked
+}
+
+// checkPlain is the check of each new one.
+func (s *Store) checkPlain(ctx context.Context, conn driver.Conn) (driver.Conn, error) {
+	c := &lockCheckedConn{leasedConn: conn.(*leasedConn)}
+	return c, c.awaitLocks(ctx)
+}
+
+// CheckUsable implements [sqlwork.CheckedConn].
+func (c *lockCheckedConn) CheckUsable(ctx context.Context) error {
+	if err := c.leasedConn.CheckUsable(ctx); err != nil || c.term == c.store.term.Load() {
 		return err
 	}
-	var lost bool
-	err = read(ctx, conn, dirty, s.flavor.impatiently(`SELECT COUNT(*) > 0 FROM keelwright_work WHERE (`+strings.Join(held, " OR ")+`)
-		AND (SUBSTRING_INDEX(xid, ' ', -1) <> `+serverStart+` OR xid LIKE '% #%' AND xid NOT LIKE CONCAT('% #', `+serverHash+`, ' %'))`), []any{&lost}, func() {})
-	if lost {
-		return errLostLocks
-	}
-	return err
+	return c.awaitLocks(ctx)
 }
 
-// outcomesOn returns a connection for outcomes that leads to some server, and closes those that it meets which do not.
-func (s *Store) outcomesOn(ctx context.Context, server string) (*sql.Conn, error) {
-	for range outcomeConnections + 1 {
-		conn, err := s.outcomes.Conn(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if session, err := sessionOf(conn); err == nil && session.server == server {
-			return conn, nil
-		}
-		retire(conn)
-		_ = conn.Close() // retire has closed it
-	}
-	return nil, errOtherServer
-}
-
-// awaitLocks does the same for the application's own connections. Their statements would have waited for those rows.
-func (s *Store) awaitLocks(ctx context.Context, server string) error {
+func (c *lockCheckedConn) awaitLocks(ctx context.Context) error {
+	s := c.store
 	ctx, cancel := sqlstore.Bound(ctx)
 	defer cancel()
 	for {
 		watched, cancel := s.watch.Bound(ctx)
-		err := s.checkLocks(watched, server)
-		if cancel(); err != nil && s.isClosed() {
+		found, err := s.checkLocks(watched, c.server)
+		switch cancel(); {
+		case err == nil:
+			c.term = found.term
 			return nil
-		}
-		if !errors.Is(err, errLostLocks) && number(err) != lockWaitTimeout || sqlstore.Sleep(ctx, 50*time.Millisecond) != nil {
+		case s.isClosed():
+			return nil
+		case errors.Is(err, errOtherServer): // package sql then tries another connection
+			return fmt.Errorf("%w: %w", err, driver.ErrBadConn)
+		case !errors.Is(err, errLostLocks) && number(err) != lockWaitTimeout || sqlstore.Sleep(ctx, 50*time.Millisecond) != nil:
 			return err
 		}
 	}
@@ -117,10 +164,10 @@ func (s *Store) isClosed() bool {
 	return s.attached == nil
 }
 
-// A checkedConnector makes a connection only if a check passes afterwards.
+// A checkedConnector makes a connection only if a check passes afterwards. The check returns the connection to use.
 type checkedConnector struct {
 	driver.Connector
-	check func(_ context.Context, server string) error
+	check func(context.Context, driver.Conn) (driver.Conn, error)
 }
 
 func (c checkedConnector) Connect(ctx context.Context) (driver.Conn, error) {
@@ -128,8 +175,9 @@ func (c checkedConnector) Connect(ctx context.Context) (driver.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.check(ctx, conn.(interface{ serverName() string }).serverName()); err != nil {
+	checked, err := c.check(ctx, conn)
+	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return conn, nil
+	return checked, nil
 }

@@ -32,10 +32,14 @@ func (s *Store) askIfPrimary(ctx context.Context) (server string, _ error) {
 	}
 	defer conn.Close()
 	var readOnly bool
-	err = conn.QueryRowContext(ctx, `SELECT `+serverName+`, @@read_only = 1`).Scan(&server, &readOnly)
+	var promotions int64
+	err = s.flavor.together(ctx, conn, nil, ask(`SELECT `+serverName+`, @@read_only = 1`, &server, &readOnly), countPromotions(&promotions))
 	if err == nil && readOnly {
 		retire(conn)
 		return server, errReadOnly
+	}
+	if err == nil && s.promotions.Swap(promotions) != promotions {
+		s.term.Add(1)
 	}
 	return server, err
 }
@@ -82,8 +86,6 @@ type leasedConn struct {
 	store  *Store
 	server string
 }
-
-func (c *leasedConn) serverName() string { return c.server }
 
 // CheckUsable implements [sqlwork.CheckedConn].
 func (c *leasedConn) CheckUsable(ctx context.Context) error {

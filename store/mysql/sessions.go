@@ -49,12 +49,14 @@ type session struct {
 	driverConn
 	store    *Store
 	id       uint64
-	version  string // the server's
 	server   string // see serverName
+	version  string // the server's
 	semiSync semiSync
 	conflict atomic.Pointer[error] // see watchRows
 	patience atomic.Int64          // see limitWaits
 	spoiled  atomic.Bool           // see watch
+
+	isCurrent func(context.Context) bool // if it is set, see [session.ResetSession]
 
 	records   bool // see [session.record]
 	recording sync.Mutex
@@ -64,7 +66,8 @@ type session struct {
 	inBatch     atomic.Bool // of the store's own
 
 	// These are for a connection that runs the application's SQL, and belong to whoever has taken it from the pool.
-	life         uint64 // see serverLife; 0 until it has been read
+	life         string // see serverLife; empty until it has been read
+	checked      lockCheck
 	isolation    string // the level that was chosen for the session, if any
 	serversLevel string // the server's default, when it was last read
 	asStatements bool   // likewise; see logsStatements
@@ -73,8 +76,6 @@ type session struct {
 	expected     traces // if only the store has left any
 	isTraced     bool   // they have been read once
 }
-
-func (c *session) serverName() string { return c.server }
 
 // IsValid implements [driver.Validator].
 func (c *session) IsValid() bool { return !c.spoiled.Load() && c.driverConn.IsValid() }
@@ -107,7 +108,7 @@ func (s sessions) setUp(ctx context.Context, c *session) error {
 	f := s.store.flavor
 	var level string
 	err := scan(ctx, c.driverConn, fmt.Sprintf(`SELECT CONNECTION_ID(), CONCAT('sql_select_limit = ', @@sql_select_limit, ', sql_big_selects = ', @@sql_big_selects + 0),
-		 @@%s, @@global.%[1]s, VERSION(), %[2]s LIMIT 1`, f.isolation, serverName), &c.id, &c.limits, &level, &c.serversLevel, &c.version, &c.server)
+		 @@%s, @@global.%[1]s, VERSION(), %s LIMIT 1`, f.isolation, serverName), &c.id, &c.limits, &level, &c.serversLevel, &c.version, &c.server)
 	if err == nil {
 		err = c.findSemiSync(ctx)
 	}

@@ -58,9 +58,10 @@ const fitnessWait = 100 * time.Millisecond
 
 // A version changes when a statement begins that could change a survey, and when a setting does.
 type version struct {
-	life       uint64 // see serverLife
+	life       string // see serverLife
 	settings   string
 	migrations int64
+	promotions int64 // see promotionCounters
 }
 
 const migrationCounters = `'COM_CREATE_TABLE', 'COM_ALTER_TABLE', 'COM_RENAME_TABLE', 'COM_DROP_TABLE', 'COM_TRUNCATE',
@@ -83,11 +84,18 @@ func (r *reading) steps(on *session, of *survey) []step {
 	for id, stage := range of.running {
 		stages += fmt.Sprintf(` AND EXISTS (SELECT 1 FROM information_schema.processlist WHERE %s = %s AND %s = X'%x')`, f.queryID, id, processStage, stage)
 	}
+	var name string
 	var count int64
 	return []step{
 		ask(`SELECT `+serverLife+`, CAST(CONCAT_WS(' ', `+f.surveyedSettings+`, `+on.semiSync.enabled()+` + 0) AS BINARY) AS settings, `+stages+`, `+r.column(on, f.filterSetting),
 			&r.life, &r.settings, &r.sameStages, &r.server),
-		{text: `SHOW GLOBAL STATUS WHERE variable_name IN (` + migrationCounters + `)`, columns: []any{new(sql.RawBytes), &count}, each: func() { r.migrations += count }},
+		{text: `SHOW GLOBAL STATUS WHERE variable_name IN (` + migrationCounters + `, ` + promotionCounters + `)`, columns: []any{&name, &count}, each: func() {
+			if strings.Contains(promotionCounters, `'`+strings.ToUpper(name)+`'`) {
+				r.promotions += count
+			} else {
+				r.migrations += count
+			}
+		}},
 	}
 }
 
@@ -144,8 +152,8 @@ func (s *Store) survey(ctx context.Context, last *survey) (*survey, error) {
 	if r.unfit = errors.Join(r.problems...); r.err != nil {
 		return nil, r.err
 	}
-	if now.readOnly { // a new connection may reach the new primary
-		retire(conn)
+	if now.readOnly {
+		s.leave(conn)
 	}
 	s.anchor.NoteStamp(&s.stamp, r.stamp)
 	s.surveyed.Store(r.survey)
