@@ -216,6 +216,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [postgres-thin-path](postgres-thin-path.md): Plain parts skip three guards, and the session's own counts catch a migration.
 - [postgres-background](postgres-background.md): Where a joined part's time goes, and the small savings that keep every guard.
 - [switchovers-and-poolers](switchovers-and-poolers.md): Each use of a server needs a fresh finding, and outcomes go round a pooler.
+- [mysql-switchovers](mysql-switchovers.md): In MySQL, a finding about one server is never taken for another's.
 - [postgres-through-a-pooler](postgres-through-a-pooler.md): Each transaction makes its own settings, and shows which server it is on.
 - [postgres-tickets](postgres-tickets.md): A ticket goes with its work's opening, and keeps its flush.
 - [postgres-isolation](postgres-isolation.md): REPEATABLE READ and SERIALIZABLE in joined work.

@@ -1138,3 +1138,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [old-7](old-7-a-moved-stores-old-replica-and-copy.md) | After a store moves to another cluster, an old replica can commit for a second, and the setting admits a copy | open |
 | [old-15](old-15-a-replica-saw-a-restore-before-the-word.md) | A replica that saw a restore before it heard of the accepted loss stopped needlessly | fixed |
 | [keys-34002](keys-34002-a-shard-withheld-a-new-parts-confirmation.md) | After a repair, a shard once would not confirm a new part | open |
+| [conn-39501](conn-39501-a-connection-outlived-its-servers-role.md) | After a switchover and another back, old connections were not checked for lost locks | fixed |
+| [conn-39502](conn-39502-the-stores-own-questions-went-to-the-old-primary.md) | After a switchover, the store's own questions went to the old primary | fixed |

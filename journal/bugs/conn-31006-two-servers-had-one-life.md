@@ -6,8 +6,8 @@
 
 **Cause.** A server's life was the second of its start and that byte, so the new primary passed for the one that had the locks.
 
-**Fix.** The life has 20 bits of a hash of the whole id too. A part's row has that in a field of its own, before the number that 0.2.0 reads, so the two releases can run side by side. A part that 0.2.0 holds has the old gap.
+**Fix.** The life has a hash of the whole id, the host and the port too. A part's row has that in a field of its own, before the number that 0.2.0 reads, so the two releases can run side by side. A part that 0.2.0 holds has the old gap.
 
-**Tests.** `TestAHeldPartsServerIsKnownByItsWholeID`.
+**Tests.** `TestAHeldPartsServerIsKnownByItsWholeID` and `TestTheNoteOfALifeSuitsTheReleaseBefore`.
 
 **Cost.** Up to nine more bytes in one row of a part that locks.

@@ -6,8 +6,8 @@
 
 **Cause.** The check for lost locks vouched for a new connection, but asked on another, which still led to the old primary.
 
-**Fix.** Each connection knows its server's name, and the check asks on one that leads to the same.
+**Fix.** Each connection knows its server's name, and the check asks on one that leads to the same, which must be writable. See [the design](../mysql-switchovers.md).
 
-**Tests.** `TestAPartKeepsARowThatItOnlyLockedAcrossASwitchover`.
+**Tests.** `TestAPartKeepsARowThatItOnlyLockedAcrossASwitchover`, and `TestNothingThatTheOldPrimarySaysIsTakenForTrueOfTheNew`, which has the application's pool too.
 
-**Cost.** One more column as a connection is made.
+**Cost.** Each new connection for the application's SQL takes one more round trip, of two statements.
