@@ -1140,3 +1140,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [keys-34002](keys-34002-a-shard-withheld-a-new-parts-confirmation.md) | After a repair, a shard once would not confirm a new part | open |
 | [conn-39501](conn-39501-a-connection-outlived-its-servers-role.md) | After a switchover and another back, old connections were not checked for lost locks | fixed |
 | [conn-39502](conn-39502-the-stores-own-questions-went-to-the-old-primary.md) | After a switchover, the store's own questions went to the old primary | fixed |
+| [fix-33001](fix-33001-an-undone-part-was-listed-again.md) | A second restore listed an undone part again, and its repair was applied | partly open |
+| [fix-33002](fix-33002-an-earlier-loss-left-a-false-gap.md) | A part that an earlier restore had lost left a false gap, and held the keys | fixed |

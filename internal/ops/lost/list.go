@@ -45,15 +45,16 @@ func (o *Operator) List(ctx context.Context, store string) (*List, error) {
 	}
 	l.Restored = time.Unix(int64(l.restore.At), 0).UTC()
 	pages, err := o.read(ctx, l)
-	if err != nil || l.restore.Closed {
+	if err != nil {
 		return l, err
+	} else if l.restore.Closed {
+		return l, o.undoAgain(ctx, l)
 	}
 	listed := map[keelwright.ID]bool{}
 	for _, p := range l.Parts {
 		listed[p.ID] = true
 	}
-	s := &search{Operator: o, store: store, restore: l.restore, save: func(found []loss.Part) (err error) {
-		found = slices.DeleteFunc(found, func(p loss.Part) bool { return listed[p.ID] })
+	s := &search{Operator: o, store: store, restore: l.restore, listed: listed, save: func(found []loss.Part) (err error) {
 		if l.Kept {
 			pages, err = o.save(ctx, l, pages, found)
 		}
@@ -67,6 +68,9 @@ func (o *Operator) List(ctx context.Context, store string) (*List, error) {
 		return l, err
 	}
 	sortByTime(l.Parts)
+	if err := o.undoAgain(ctx, l); err != nil {
+		return l, err
+	}
 	if l.Gaps = s.gaps; len(l.Gaps) == 0 && (l.Kept || len(l.Parts) == 0) {
 		err = o.close(ctx, l)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/admin"
 	"github.com/keelwright/keelwright/internal/loss"
 	"github.com/keelwright/keelwright/internal/protocol"
@@ -53,6 +54,7 @@ type search struct {
 	*Operator
 	store   string
 	restore loss.Restore
+	listed  map[keelwright.ID]bool  // before it began, perhaps for an earlier restore
 	save    func([]loss.Part) error // is given what is lost as it is found, since a search may be cut short
 
 	catalog catalog
@@ -203,7 +205,7 @@ func (s *search) searchSeries(ctx context.Context, series series, w *walk) error
 				if e.unknown > 0 {
 					s.addGap(Gap{From: latest, To: e.end(), Reason: noRosters})
 				}
-				commits = append(commits, e.parts()...)
+				commits = append(commits, s.unlisted(e)...)
 			}
 			if err := s.findLost(ctx, commits); err != nil {
 				return err
@@ -213,8 +215,12 @@ func (s *search) searchSeries(ctx context.Context, series series, w *walk) error
 	return ctx.Err()
 }
 
-func (e epoch) parts() (parts []loss.Part) {
+// unlisted leaves out what is on the list already. Such a part has no receipt, even once it has been repaired.
+func (s *search) unlisted(e epoch) (parts []loss.Part) {
 	for _, c := range e.commits {
+		if s.listed[c.ID] {
+			continue
+		}
 		parts = append(parts, loss.Part{ID: c.ID, Time: e.begun.UTC(), Client: c.Client, Services: c.Services, Key: c.Key, KeyService: c.KeyService, Request: c.Request})
 	}
 	return parts
@@ -271,7 +277,7 @@ func (s *search) checkFloor(ctx context.Context, series series) error {
 			began := earlier(e.begun, e.closed)
 			if !began.IsZero() && began.Before(oldest) {
 				return nil
-			} else if findings, err := s.sift(ctx, e.parts()); err != nil {
+			} else if findings, err := s.sift(ctx, s.unlisted(e)); err != nil {
 				return err
 			} else if slices.ContainsFunc(findings, func(f loss.Finding) bool { return f != loss.Has }) {
 				s.addGap(Gap{To: e.end(), Reason: noReceipts})

@@ -79,6 +79,50 @@ func (o *Operator) Undo(ctx context.Context, l *List, parts []loss.Part) error {
 	return nil
 }
 
+// undoAgain is for a store that a second restore has taken back to before a part was undone. The acceptors still call that
+// transaction committed, so it is listed again, and only the other services remember. It was given up for good if the key's store
+// says so, which is told last, or else if all the others do.
+func (o *Operator) undoAgain(ctx context.Context, l *List) error {
+	undone := map[string]map[keelwright.ID]bool{}
+	undoneAt := func(store string, id keelwright.ID) bool {
+		if undone[store] == nil {
+			undone[store] = map[keelwright.ID]bool{}
+			other := &List{Store: store}
+			err := o.describe(ctx, other)
+			if err == nil && other.restore.At > 0 {
+				_, err = o.read(ctx, other)
+			}
+			if err != nil && o.Progress != nil {
+				o.Progress(fmt.Sprintf("If you have ever settled a transaction as undone, run this again before any repair, since %v.", err))
+			}
+			for _, p := range other.Parts {
+				undone[store][p.ID] = p.State == loss.WasUndone
+			}
+		}
+		return undone[store][id]
+	}
+	var ids []keelwright.ID
+	for _, p := range l.Left() {
+		witnesses := slices.DeleteFunc(slices.Clone(p.Services), func(store string) bool { return store == l.Store })
+		if slices.Contains(witnesses, p.KeyService) {
+			witnesses = []string{p.KeyService}
+		}
+		if l.Kept && len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(store string) bool { return !undoneAt(store, p.ID) }) {
+			ids = append(ids, p.ID)
+		}
+	}
+	if ids == nil {
+		return nil
+	}
+	for some := range slices.Chunk(ids, loss.MaxParts) {
+		if _, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Undo, At: l.restore.At, IDs: some}); err != nil {
+			return err
+		}
+	}
+	_, err := o.read(ctx, l)
+	return err
+}
+
 func (l *List) checkStates(ids []keelwright.ID, allowed ...loss.State) error {
 	states := map[keelwright.ID]loss.State{}
 	for _, p := range l.Parts {

@@ -94,7 +94,7 @@ func TestARestoredStoreKeepsItsFloorsUntilItsListIsClosed(t *testing.T) {
 	w.serve("vessel", vessel)
 	time.Sleep(5 * time.Second) // two reviews that would raise them
 	if r := w.lost(); !r.Complete || len(r.Lost) != 1 || r.Lost[0].ID != id {
-		t.Errorf("%v is lost, and the list is %+v", id, r)
+		t.Fatalf("%v is lost, and the list is %+v", id, r)
 	}
 }
 
@@ -128,6 +128,7 @@ func TestAnOrderThatEveryServiceHasLostCanBeUndone(t *testing.T) {
 		ops := []keelwright.Op{{Service: "vessel", Payload: []byte(refOf(n))}, {Service: "yard", Payload: []byte(refOf(n))}}
 		return w.desk.Exec(w.ctx, ops, keelwright.Key("yard", refOf(n)), keelwright.ReadYourWrites())
 	}
+	restoreAgain := w.copyOf(vessel, &stopVessel)
 	undone, repaired := must(book(1)).ID, must(book(2)).ID
 	restoreVessel()
 	stopYard()
@@ -152,6 +153,12 @@ func TestAnOrderThatEveryServiceHasLostCanBeUndone(t *testing.T) {
 	}
 	if _, err := book(2); !errors.Is(err, keelwright.ErrLost) || vessel.count(2) != 1 {
 		t.Errorf("the order that was not ended with %v", err)
+	}
+
+	// The vessel loses that settlement, the repair and the second try. Only the yard remembers that the first was given up.
+	restoreAgain()
+	if r := w.lost(); r.Undone != 1 || len(r.Lost) != 2 || r.Lost[0].ID == undone || r.Lost[1].ID == undone {
+		t.Errorf("%v was undone, and after a second restore the list is %+v", undone, r)
 	}
 }
 
@@ -327,4 +334,23 @@ func TestAGenerationThatLeftNoNoteIsARestore(t *testing.T) {
 	}
 	must(w.book(5)) // an upgrade holds no key
 	w.awaitWarning(true)
+}
+
+func TestAPartThatAnEarlierRestoreLostLeavesNoGapBelowALaterBackupsFloor(t *testing.T) {
+	w := newWorld(t, 0)
+	vessel := newEmbedded(w)
+	stop := w.serve("vessel", vessel)
+	restore := w.copyOf(vessel, &stop)
+	id := must(w.book(3)).ID
+	restore()
+	w.lost("--settle-all")
+	w.eventually("the floors pass the lost part", func() bool {
+		return errors.Is(vessel.db.Confirm(w.ctx, keelwright.Part{Tx: id, Service: "vessel"}), keelwright.ErrForgotten)
+	})
+	restore = w.copyOf(vessel, &stop)
+	must(w.book(6))
+	restore()
+	if r := w.lost(); !r.Complete || len(r.Lost) != 1 || len(r.KeysHeld) > 0 {
+		t.Errorf("the second list is %+v", r)
+	}
 }
