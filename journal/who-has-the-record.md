@@ -47,12 +47,18 @@ A newcomer now goes on asking until a majority of every group has given its list
 - **A newcomer that waited was never asked.** At first only the repeats of an inquiry went to it. But a lookup by id begins no ballot while its first service seems out of reach, so there was nothing to repeat. The stories and 90 seeds passed, and a test of `Await` on a real cluster hung. Every judgement of whether a service can be asked now counts such a newcomer (`canBeAsked`).
 - **A newcomer at first waited for whole lists.** After a blackout with one bad disk it would then have given no results of its commits, which the audit demands of a bare majority. Partial lists now end that wait, and allow no work.
 - **The model's first two budgets of faults were wrong,** and each gave a counterexample. One let a group of four have two empty disks. The other let a second disk go back unnoticed while an empty one was still being handed the record. Both are beyond the promises. The second shows why the group must catch up between faults.
+- **The fleet's acceptors had no layout,** so no service there was ever checked. They have one now, as real ones do.
 - **The disk's new field was first of version 7.** One rejoin would then have kept that acceptor from being rolled back. It is now a field that `aeb32630` passes over.
 
 ## The evidence
 
 `verify/model/marks/record.go` has a late layout, emptied disks, regained seats, silently old disks and a backup together. It is safe in groups of three to six, with 146 to 160,956 states, and each of five weakened rules serves the backup.
 The simulator has the same from `FirstRecordSeed` on, in even groups only, since in an odd one a store and a disk that both go back can change an outcome. Its regained seat is a new machine that is given the earlier holder's disk.
+
+**Only 220 fresh seeds were run on the finished code,** on a busy machine, and none failed: 100 of that range, from 90,000,500,000 and 90,000,501,000, and 120 with rival stores. Seats were regained ten times in them. The three seeds on record, 23094000095, 13096170210 and 3000002191, pass, though any change to the messages gives a seed another course.
+**The new range is weak.** With partial disks counted on purpose, its first 30 seeds still passed, and we did not find out why. So `TestABackupGetsNoWorkFromAMajorityThatCannotKnowOfItsLoss` arranges that case under the same oracle, which then does fail.
+
+On real processes, the scripts of the five bugs above no longer show them, in one run each. The audit's `flipped-bit` and two of its blackouts with a bad disk passed at 60 transactions a second, and so did its upgrade from `aeb32630`.
 
 Three of the simulator's rules had to change, since they demanded what is now withheld.
 
@@ -74,7 +80,7 @@ An ordinary booking has no new message, statement, sync or byte. These are count
 | A lock that needs such a newcomer's veto | 100 ms for the repeat, and then its admission: two posts that a majority syncs, and the reads of the store that they call for. |
 | A new disk | It is informed one round trip and one sync later, and more if there are many uncovered commits. |
 | Two acceptors that connect | Each sends the other its services' names and keys, and reads its uncovered commits once. |
-| A cluster of several groups | Posts that only raise a count double. [They were about 12 packets a second in each session with the home.](home-groups.md) The fleet was not run again. |
+| A cluster of several groups | Posts that only raise a count double. [They were about 12 packets a second in each session with the home.](home-groups.md) The fleet was not measured again. |
 
 ## What stays
 
