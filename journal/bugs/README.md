@@ -1142,3 +1142,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-39502](conn-39502-the-stores-own-questions-went-to-the-old-primary.md) | After a switchover, the store's own questions went to the old primary | fixed |
 | [fix-33001](fix-33001-an-undone-part-was-listed-again.md) | A second restore listed an undone part again, and its repair was applied | partly open |
 | [fix-33002](fix-33002-an-earlier-loss-left-a-false-gap.md) | A part that an earlier restore had lost left a false gap, and held the keys | fixed |
+| [fix-33201](fix-33201-a-move-set-off-a-deferred-trigger.md) | A move still set off a deferred trigger, or a rule | fixed |
+| [fix-33202](fix-33202-a-move-unlinked-a-shared-large-object.md) | Between two schemas of one database, a move still destroyed large objects | fixed |

@@ -12,4 +12,4 @@ To switch the triggers off takes a superuser, and would switch off foreign keys 
 
 **Test.** `TestAMoveSetsOffNoTriggerThatChangesARowWhichStays` failed at both ends before. `TestATriggerThatWritesNothingHoldsUpNoMove` is its control.
 
-**Cost.** None for a booking. A move makes one more query for each page, or four beside such a trigger. By reading, a deferred constraint trigger runs after the count, and is not seen.
+**Cost.** None for a booking. A move makes one more query for each page, or four beside such a trigger.

@@ -120,29 +120,38 @@ func (t *slotTx) CheckDeclared(ctx context.Context) error {
 	return cmp.Or(err, sqlwork.RefuseUndeclared(undeclared, "keelwright_slot", "keelwright_local_tables"))
 }
 
-// findTrigger passes over a trigger whose condition or function names [moving]. Bits of its type stand for INSERT and DELETE.
-const findTrigger = `SELECT tgname::text, '' FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid
+// findTrigger passes over a trigger or a rule that names [moving], and tells whether it is deferred. Bits of a trigger's
+// type stand for INSERT and DELETE, as do a rule's types 3 and 4.
+const findTrigger = `SELECT name::text, deferred::text FROM (
+	SELECT tgname, tgrelid, tgdeferrable, pg_get_triggerdef(g.oid) || prosrc FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid
 	WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgtype & 12 <> 0 AND NOT starts_with(tgname, 'keelwright_')
-	AND strpos(pg_get_triggerdef(g.oid) || prosrc, '` + moving + `') = 0
-	AND EXISTS (SELECT FROM ` + shardedTables + ` AND tgrelid IN (` + sharingRows + `)) ORDER BY 1 LIMIT 1`
+	UNION ALL SELECT rulename, ev_class, false, pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_type IN ('3', '4') AND ev_enabled <> 'D'
+	) AS found (name, target, deferred, source) WHERE strpos(source, '` + moving + `') = 0
+	AND EXISTS (SELECT FROM ` + shardedTables + ` AND target IN (` + sharingRows + `)) ORDER BY found.deferred DESC, 1 LIMIT 1`
 
 func (t *slotTx) triggered(ctx context.Context) (trigger string, written int64, _ error) {
 	found, err := t.Call(ctx, findTrigger)
 	if len(found) == 0 || err != nil {
 		return "", 0, err
+	} else if string(found[0].Value) == "true" { // it would run after the count
+		return "", 0, keelwright.Decline("the deferrable trigger %.64q knows nothing of moves: "+
+			"have it look at current_setting('%s', true)", found[0].Key, moving)
 	}
-	written, err = t.count(ctx, `pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + `+deletedRows)
+	written, err = t.count(ctx, `pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + `+deletedRows,
+		`oid = 'pg_largeobject_metadata'::regclass`)
 	return string(found[0].Key), written, err
 }
 
 const deletedRows = `pg_stat_get_xact_tuples_deleted(oid)`
 
-func (t *slotTx) Deleted(ctx context.Context) (int64, error) { return t.count(ctx, deletedRows) }
+func (t *slotTx) Deleted(ctx context.Context) (int64, error) {
+	return t.count(ctx, deletedRows, "false")
+}
 
-// count sums a figure of the work's over the application's tables.
-func (t *slotTx) count(ctx context.Context, figure string) (int64, error) {
+// count sums a figure of the work's over the application's tables, and any of the server's that a condition selects.
+func (t *slotTx) count(ctx context.Context, figure, also string) (int64, error) {
 	n, err := t.ReadNumber(ctx, `SELECT '', CASE WHEN current_setting('track_counts')::bool THEN sum(`+figure+`) ELSE -1 END::text
-		FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'pg_catalog'::regnamespace`)
+		FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND (relnamespace <> 'pg_catalog'::regnamespace OR `+also+`)`)
 	if n < 0 {
 		return 0, keelwright.Decline("it cannot check which rows a move writes until track_counts is on")
 	}

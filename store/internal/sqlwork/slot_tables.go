@@ -249,7 +249,7 @@ func (t SlotTx) onlyMoving(ctx context.Context, rows int64, move func() error) e
 	}
 	_, after, err := t.Triggered(ctx)
 	if err == nil && after-before > rows {
-		return keelwright.Decline("moving %d rows would write %d, and the trigger %.64q knows nothing of moves. "+
+		return keelwright.Decline("moving %d rows would write %d, and the trigger or rule %.64q knows nothing of moves. "+
 			"Nothing was changed: have it look at current_setting('keelwright.moving', true)", rows, after-before, trigger)
 	}
 	return err

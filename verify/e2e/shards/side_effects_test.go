@@ -13,6 +13,8 @@ import (
 	"github.com/keelwright/keelwright/store/mysql"
 )
 
+const unlessMoving = ` (current_setting('keelwright.moving', true) IS DISTINCT FROM 'on')`
+
 func freeSeats(db *sql.DB) (n int) {
 	check(db.QueryRow(`SELECT free FROM seats`).Scan(&n))
 	return n
@@ -21,23 +23,26 @@ func freeSeats(db *sql.DB) (n int) {
 // Each shard has seats of its own. A new deposit takes one, and one that is cancelled gives it back.
 func TestAMoveSetsOffNoTriggerThatChangesARowWhichStays(t *testing.T) {
 	for name, c := range map[string]struct {
-		shard         int
-		event, change string
+		shard             int
+		create, condition string
 	}{
-		"at the source": {0, "DELETE", "+ 1"},
-		"at the target": {1, "INSERT", "- 1"},
+		"at the source": {0, `CREATE TRIGGER count_seats AFTER DELETE ON deposits FOR EACH ROW %s EXECUTE FUNCTION count_seats()`, "WHEN"},
+		"at the target": {1, `CREATE TRIGGER count_seats AFTER INSERT ON deposits FOR EACH ROW %s EXECUTE FUNCTION count_seats()`, "WHEN"},
+		"deferred": {0, `CREATE CONSTRAINT TRIGGER count_seats AFTER DELETE ON deposits INITIALLY DEFERRED
+			FOR EACH ROW %s EXECUTE FUNCTION count_seats()`, "WHEN"},
+		"a rule": {0, `CREATE RULE count_seats AS ON DELETE TO deposits %s DO ALSO UPDATE seats SET free = free + 1`, "WHERE"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBank(t, onServer(localdb.Postgres)).split(2)
 			deposit, db := customerAt(shard.Slots)+"/1", b.branches[c.shard].(sqlBranch).db
 			b.deposit(b.dial("desk"), deposit)
-			trigger := `CREATE OR REPLACE TRIGGER count_seats AFTER ` + c.event + ` ON deposits FOR EACH ROW %s EXECUTE FUNCTION count_seats()`
 			must(db.Exec(`CREATE TABLE seats AS SELECT 10 AS free;
 				CREATE OR REPLACE FUNCTION keelwright_local_tables() RETURNS text[] LANGUAGE sql AS $$SELECT ARRAY['seats']$$;
 				CREATE FUNCTION count_seats() RETURNS trigger LANGUAGE plpgsql AS $$
-				BEGIN UPDATE seats SET free = free ` + c.change + `; RETURN NULL; END $$; ` + fmt.Sprintf(trigger, "")))
-			b.wantError(b.mover().Spread(b.ctx(), 2), `the trigger "count_seats"`)
-			must(db.Exec(fmt.Sprintf(trigger, `WHEN (current_setting('keelwright.moving', true) IS DISTINCT FROM 'on')`)))
+				BEGIN UPDATE seats SET free = free + CASE TG_OP WHEN 'DELETE' THEN 1 ELSE -1 END; RETURN NULL; END $$; ` + fmt.Sprintf(c.create, "")))
+			b.wantError(b.mover().Spread(b.ctx(), 2), `"count_seats"`)
+			must(db.Exec(`DROP TRIGGER IF EXISTS count_seats ON deposits; DROP RULE IF EXISTS count_seats ON deposits; ` +
+				fmt.Sprintf(c.create, c.condition+unlessMoving)))
 			b.moveOnce()
 			check(b.mover().Repair(b.ctx(), 2)) // which deletes the source's rows
 			if b.audit(deposit); freeSeats(db) != 10 {
@@ -74,6 +79,19 @@ func TestAMoveInMariaDBSetsOffNoTriggerThatChangesARowWhichStays(t *testing.T) {
 	if err := b.mover().Repair(b.ctx(), 2); freeSeats(first.db) != 10 {
 		t.Errorf("the move has left %d of 10 seats: %v", freeSeats(first.db), err)
 	}
+}
+
+// Shards that are schemas of one database share their large objects, so the source may not unlink one that has moved.
+func TestAMoveSetsOffNoTriggerThatUnlinksALargeObject(t *testing.T) {
+	b := newBank(t, onServer(localdb.Postgres)).split(2)
+	deposit, source := customerAt(shard.Slots)+"/1", b.branches[0].(sqlBranch).db
+	b.deposit(b.dial("desk"), deposit)
+	must(source.Exec(`SELECT lo_from_bytea(70000, 'a bill of lading');
+		CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN PERFORM lo_unlink(70000); RETURN OLD; END $$;
+		CREATE TRIGGER tidy BEFORE DELETE ON deposits FOR EACH ROW EXECUTE FUNCTION tidy()`))
+	b.moveOnce()
+	b.wantError(b.mover().Repair(b.ctx(), 2), `"tidy"`)
+	must(source.Exec(`SELECT lo_get(70000)`))
 }
 
 // The shards are schemas of one database here, so the target's copy of the object is taken away by hand.
