@@ -20,6 +20,7 @@ A restore leaves a doubt in the store, as floors. It is *held* until the list is
 We meant `--settle-unknown` to free the keys as well. It does not, since an operator who has compared some rows has not thereby accepted a second commit.
 
 A copy of a key is now evidence only of a loss. The restored store judges the id in it by its fence, or by the backup's floor, which it notes during the search. So a copy that has outlasted its key is passed over.
+At first a complete list made the copies needless. A list can still be short after lost disks ([fix-33003](bugs/fix-33003-a-retired-group-hid-its-lost-disks.md)), so they are always read.
 A copy has no digest. An instruction has no room for one that `aeb32630` would pass over, and a client does not know a service's release. So an `Exec` that meets only a copy is told that the key has committed, and not that its own request has.
 
 ## When the doubt ends
@@ -52,7 +53,7 @@ The search ends at the epoch that a series' own acceptor names, if that is still
 ## What it costs
 
 - An ordinary booking costs nothing more. A service that passes its check asks its store for two more floors, and one more for each further name.
-- After a restore, a new key waits for `keelwright lost`, which takes at least 22 seconds. It then costs one more round trip and one read until the doubt is over, where it cost one of each for every service of the try.
+- After a restore, a new key waits for `keelwright lost`, which takes at least 22 seconds. It then costs one more round trip and one read for each service of the try until the doubt is over, as it did before.
 - While a doubt or a hold lasts, each replica reads one floor a second for it, and raises one every 20 seconds.
 - The fence grows until the list is closed, for at most a retention and a minute.
 - An entry with no client holds every key until it is repaired or the keys are freed. Only a coordinator knows a commit's client, so one restart near the restore is enough for that.

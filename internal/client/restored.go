@@ -58,7 +58,7 @@ func (p *plan) noteReached(tally steps.Tally) {
 }
 
 // checkCopies follows a word that a key is free, if that came with a doubt. It returns nothing if the key may commit. That takes
-// the word of every restored store, and unless their lists are complete, of every service of the tries too.
+// the word of every restored store, and of every service of the tries too, since acceptors that have lost their disks can leave a list short.
 func (c *Client) checkCopies(ctx context.Context, p *plan) (commit, error) {
 	p.noteReached(steps.Tally{})
 	if done, err := c.checkFormerOwners(ctx, p); err != nil || done.Repeated {
@@ -67,13 +67,8 @@ func (c *Client) checkCopies(ctx context.Context, p *plan) (commit, error) {
 	restored := p.doubt.Stores(p.keyService)
 	others := slices.DeleteFunc(slices.Clone(p.reached), func(name string) bool { return slices.Contains(restored, name) })
 	var unknown error
-	complete := !p.doubt.Emptied
-	for i, store := range slices.Concat(restored, others) {
-		if i == len(restored) && complete {
-			break
-		}
+	for _, store := range slices.Concat(restored, others) {
 		f, err := c.askFate(ctx, store, steps.CopyOfKey(p.keyService, p.key))
-		complete = complete && f.Fate == steps.Free
 		if f.Fate == steps.Copied {
 			p.sawCopy = true
 			f.Fate, err = c.judgeCopy(ctx, p, f.ID)

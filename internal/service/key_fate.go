@@ -184,7 +184,7 @@ func (h *Host) judgeCopy(ctx context.Context, part api.Part) (steps.Fate, error)
 		return 0, err
 	} else if listed {
 		return h.fateOfEntry(ctx, part.Service, entry)
-	} else if doubt == loss.Listed || doubt == loss.Over {
+	} else if doubt == loss.Over {
 		return steps.Free, nil
 	}
 	switch fate, err := h.fateOfCommit(ctx, part); {

@@ -8,7 +8,7 @@ import (
 )
 
 // A Doubt is the value in the reply that calls a key free, if a restore may lately have lost it. The client then asks the
-// restored stores for its [Fate], and if need be the try's services for copies, by [FindCopy].
+// restored stores for its [Fate], and the try's services for copies, by [FindCopy].
 type Doubt struct {
 	Restored []uint8 // the numbers of those shards, and 0 for a whole service
 	Emptied  bool    // a restore has lost a move of the key's slot, so only a former owner may have the key

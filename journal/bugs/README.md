@@ -1144,3 +1144,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33002](fix-33002-an-earlier-loss-left-a-false-gap.md) | A part that an earlier restore had lost left a false gap, and held the keys | fixed |
 | [fix-33201](fix-33201-a-move-set-off-a-deferred-trigger.md) | A move still set off a deferred trigger, or a rule | fixed |
 | [fix-33202](fix-33202-a-move-unlinked-a-shared-large-object.md) | Between two schemas of one database, a move still destroyed large objects | fixed |
+| [fix-33003](fix-33003-a-retired-group-hid-its-lost-disks.md) | Once a group that lost its disks has retired, a short list is called complete | partly open |

@@ -6,7 +6,7 @@
 
 **Cause.** Any copy was taken for a loss, and a copy can outlast its key.
 
-**Fix.** A complete list needs no copies. Otherwise the restored store judges the id in a copy, by its fence or by the backup's floor.
+**Fix.** The restored store judges the id in a copy, by its fence or by the backup's floor.
 
 **Test.** `TestACopyThatOutlastsItsKeyIsNoLoss` (`verify/e2e/restore`).
 

@@ -109,9 +109,6 @@ func (o *Operator) findFate(ctx context.Context, service, key string, owner *los
 	others := slices.DeleteFunc(all, func(store string) bool { return slices.Contains(owner.Restored, store) })
 	for i, store := range slices.Concat(owner.Restored, others) {
 		restored := i < len(owner.Restored)
-		if !restored && r.State == Free {
-			break
-		}
 		k, err := o.askFate(ctx, store, loss.Question{Key: []byte(key), KeyService: service})
 		lost := KeyReport{Service: service, State: Committed, ID: k.ID, Client: k.Client, Lost: true}
 		if k.Fate == steps.Lost || k.Fate == steps.Mended || k.Committed && o.isLost(ctx, owner, k.ID) {

@@ -354,3 +354,22 @@ func TestAPartThatAnEarlierRestoreLostLeavesNoGapBelowALaterBackupsFloor(t *test
 		t.Errorf("the second list is %+v", r)
 	}
 }
+
+// The list is closed as a search would close it whose acceptors had lost every trace of the commit.
+func TestACopyStopsARetryThoughAShortListWasCalledComplete(t *testing.T) {
+	w := newWorld(t, 0)
+	vessel := newEmbedded(w)
+	stop := w.serve("vessel", vessel)
+	restore := w.copyOf(vessel, &stop)
+	id := must(w.book(2)).ID
+	must(w.desk.Await(w.ctx, id, "billing"))
+	restore()
+	w.tell("vessel", loss.Question{Verb: loss.Close})
+	w.tell("vessel", loss.Question{Verb: loss.Describe}) // as the command does next, which moves the doubt on
+	w.wantKey(5, "Outcome: not committed")
+	must(w.book(5))
+	w.wantKey(2, "Outcome: committed")
+	if r, err := w.book(2); !names(r, err, id) || w.billing.count(2) != 1 {
+		t.Errorf("the retry gave %+v and %v", r, err)
+	}
+}
