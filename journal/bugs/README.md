@@ -1145,3 +1145,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33201](fix-33201-a-move-set-off-a-deferred-trigger.md) | A move still set off a deferred trigger, or a rule | fixed |
 | [fix-33202](fix-33202-a-move-unlinked-a-shared-large-object.md) | Between two schemas of one database, a move still destroyed large objects | fixed |
 | [fix-33003](fix-33003-a-retired-group-hid-its-lost-disks.md) | Once a group that lost its disks has retired, a short list is called complete | partly open |
+| [fix-33203](fix-33203-an-outbox-in-another-schema.md) | No step that added an event could commit, if the outbox was in another schema | fixed |

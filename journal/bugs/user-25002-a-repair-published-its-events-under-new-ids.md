@@ -13,4 +13,4 @@ A step or a joined call runs before there is an id, so the store changes its eve
 
 **Test.** `TestARepairedPartsEventsKeepTheirIDs` (`verify/e2e/restore`) books by `Commit`, `Exec`, a step and joined statements, and repairs each in another way.
 
-**Cost.** None for a part with no events. Steps and joined calls with events take one more round trip in MySQL and two in PostgreSQL, and write each event's row twice. In PostgreSQL an event with no key now takes its part off the thin path, as one with a key did.
+**Cost.** None for a part with no events. Steps and joined calls with events take one more round trip in MySQL and three in PostgreSQL, and write each event's row twice. In PostgreSQL an event with no key now takes its part off the thin path, as one with a key did.

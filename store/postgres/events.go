@@ -3,6 +3,8 @@ package postgres
 import (
 	"context"
 	"database/sql"
+	"encoding/json"
+	"fmt"
 
 	"github.com/keelwright/keelwright/internal/eventid"
 )
@@ -13,6 +15,14 @@ func changeEventIDs(ctx context.Context, conn *sql.Conn, changes []eventid.Chang
 	for i, change := range changes {
 		ids[i] = change.To
 	}
-	_, err := conn.ExecContext(ctx, eventid.ChangeRows, ids)
+	var found string
+	var tables []string
+	err := conn.QueryRowContext(ctx, eventid.FindTables).Scan(&found)
+	if err == nil {
+		err = json.Unmarshal([]byte(found), &tables)
+	}
+	for i := 0; i < len(tables) && err == nil; i++ {
+		_, err = conn.ExecContext(ctx, fmt.Sprintf(eventid.ChangeRows, tables[i]), ids, tables[i])
+	}
 	return err
 }

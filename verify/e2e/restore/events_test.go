@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 type eventBooks struct {
 	*sqlBooks
 	box   *outbox.Outbox
+	later string // the rest of PostgreSQL's search_path
 	store interface {
 		DB(*keelwright.Service) *sql.DB
 	}
@@ -36,7 +38,7 @@ func (b *eventBooks) addEvents(order string, exec func(query string, args ...any
 
 func (b *eventBooks) open() store {
 	if b.server.Kind == localdb.Postgres {
-		s := must(postgres.Open(b.w.ctx, b.server.DSN("vessel"), func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
+		s := must(postgres.Open(b.w.ctx, b.server.DSN("vessel"+b.later), func(ctx context.Context, tx postgres.Tx, req keelwright.Request) error {
 			return b.addEvents(string(req.Payload), func(query string, args ...any) error { return postgres.Queue(ctx, tx, query, args...) })
 		}))
 		b.store = s
@@ -153,6 +155,31 @@ func TestARepairedPartsEventsKeepTheirIDs(t *testing.T) {
 				t.Errorf("the events were %v, and the repairs have added %v", first, again)
 			}
 		})
+	}
+}
+
+func TestAStepAddsEventsToAnOutboxInAnotherSchema(t *testing.T) {
+	w := newWorld(t, time.Hour)
+	b := &eventBooks{sqlBooks: newSQL(w, localdb.Postgres, false).(*sqlBooks), later: ",shared"}
+	check(b.server.Create("shared"))
+	b.db = must(b.server.Open("shared"))
+	defer b.db.Close()
+	b.box = must(outbox.OpenAs(w.ctx, b.db, "vessel"))
+	defer w.serve("vessel", b)()
+	w.eventually("the order is decided", func() bool {
+		_, err := w.desk.Run(w.ctx, func(ctx context.Context) error {
+			_, err := keelwright.Step(ctx, "vessel", []byte("order"))
+			return err
+		}, keelwright.Key("vessel", "order"))
+		if err != nil && strings.Contains(err.Error(), "keelwright_outbox") {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+	for id := range b.events(3) {
+		if strings.HasPrefix(id, "-") {
+			t.Errorf("the event %s has kept its provisional id", id)
+		}
 	}
 }
 
