@@ -62,5 +62,6 @@ The search ends at the epoch that a series' own acceptor names, if that is still
 
 - A part's key is not saved with a majority, which would make entries with no client rare.
 - A commit that an operator has forced over a presumed abort is on no list, and leaves no gap ([keys-34001](bugs/keys-34001-a-forced-commit-is-on-no-list.md)).
+- Floors that a neighbour raised in a store which never served this service pass for a backup's ([fix-33005](bugs/fix-33005-a-neighbours-floors-pass-for-a-backups.md)).
 - After `--free-keys`, a lost key that is on no list and has no copy commits again. Nothing knows it, and the only other choice is to wait.
 - The search has not been timed at the main job's rate. Its work follows the backup's age, but it reads one series at a time.

@@ -1146,3 +1146,5 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33202](fix-33202-a-move-unlinked-a-shared-large-object.md) | Between two schemas of one database, a move still destroyed large objects | fixed |
 | [fix-33003](fix-33003-a-retired-group-hid-its-lost-disks.md) | Once a group that lost its disks has retired, a short list is called complete | partly open |
 | [fix-33203](fix-33203-an-outbox-in-another-schema.md) | No step that added an event could commit, if the outbox was in another schema | fixed |
+| [fix-33004](fix-33004-an-undone-part-is-outvoted.md) | An undone transaction can be repaired, if several of its stores are restored again | open |
+| [fix-33005](fix-33005-a-neighbours-floors-pass-for-a-backups.md) | A neighbour's floors pass for a backup's, and a lost key commits twice | open |
