@@ -16,6 +16,7 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** Gives a scope its transaction's connection, gives code that is outside one of the pool's, and refuses any other. */
 final class JoiningDataSource implements DataSource {
@@ -114,6 +115,9 @@ final class JoiningDataSource implements DataSource {
       return;
     }
     try {
+      if (last == null) {
+        keepSetup(driver);
+      }
       runFirst(taken, agent.checkStore());
     } catch (SQLException e) {
       driver.close(); // so that its pool makes another, which may reach the new primary
@@ -122,15 +126,41 @@ final class JoiningDataSource implements DataSource {
     checked.put(driver, asked);
   }
 
+  /**
+   * With auto-commit off, a pool may leave a new connection's settings in an open transaction. They are committed here,
+   * so that the check's snapshot does not become the application's. Writes are left for the application to end.
+   */
+  private static void keepSetup(BaseConnection driver) throws SQLException {
+    if (driver.getAutoCommit() || driver.getTransactionState() != TransactionState.OPEN) {
+      return;
+    }
+    try (var statement = driver.createStatement(); var unwritten = statement.executeQuery("SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NULL")) {
+      if (unwritten.next() && unwritten.getBoolean(1)) {
+        driver.commit();
+      }
+    }
+  }
+
+  /** Runs a statement of the agent's, and undoes that alone: a transaction that was open stays so. */
   private static void runFirst(Connection taken, String sql) throws SQLException {
     if (sql.isEmpty()) {
       return;
     }
-    try (var statement = taken.createStatement()) {
-      statement.execute(sql);
-      if (!taken.getAutoCommit()) {
-        taken.rollback();
+    BaseConnection driver = taken.unwrap(BaseConnection.class);
+    if (driver.getTransactionState() == TransactionState.IDLE) {
+      try (var statement = taken.createStatement()) {
+        statement.execute(sql);
+        if (!taken.getAutoCommit()) {
+          driver.rollback();
+        }
       }
+      return;
+    }
+    try (var statement = driver.createStatement()) { // a pool that saw a statement would roll everything back at the connection's return
+      statement.execute("SAVEPOINT keelwright_check; " + sql + "; ROLLBACK TO keelwright_check; RELEASE keelwright_check");
+    } catch (SQLException e) {
+      driver.close(); // since its setup may be lost with the transaction
+      throw e;
     }
   }
 

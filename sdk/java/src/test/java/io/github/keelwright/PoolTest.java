@@ -70,6 +70,41 @@ class PoolTest {
     givesEverywhere("east clerk Asia/Tokyo", "concat_ws(' ', current_schema, current_user, current_setting('timezone'))");
   }
 
+  /** With auto-commit off, HikariCP leaves a new connection's setup in an open transaction. */
+  @Test
+  void aSetupThatThePoolHasNotCommittedIsKept() {
+    plain.execute("CREATE SCHEMA tenant");
+    pool.setAutoCommit(false);
+    pool.setSchema("tenant");
+    pool.setConnectionInitSql("SET app.region = 'north'");
+    Scope.outside(() -> jdbc.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")); // which fails if the check has left a snapshot
+    String setup = "concat_ws(' ', current_schema, current_setting('app.region', true))";
+    assertEquals("tenant north", Scope.outside(() -> value(setup)));
+    var transaction = new TransactionTemplate(Cluster.transactions(database));
+    keelwright.run(t -> assertEquals("tenant north", transaction.execute(unused -> value(setup))));
+  }
+
+  @Test
+  void writesThatTheCheckFindsOpenAreNeitherCommittedNorUndone() {
+    pool.setAutoCommit(false);
+    pool.setConnectionInitSql("INSERT INTO notes VALUES ('open')");
+    Scope.outside(() -> jdbc.execute((Connection connection) -> {
+      assertEquals(List.of(), plain.queryForList("SELECT note FROM notes"));
+      connection.commit();
+      return null;
+    }));
+    assertEquals(List.of("open"), Cluster.takeNotes("desk"));
+  }
+
+  @Test
+  void aPoolIsCheckedThoughItsSetupIsOpen() {
+    ((PGSimpleDataSource) pool.getDataSource()).setDatabaseName("template1");
+    pool.setAutoCommit(false);
+    pool.setConnectionInitSql("CREATE TEMPORARY TABLE scratch ()");
+    var e = assertThrows(RuntimeException.class, () -> Scope.outside(() -> value("1")));
+    assertTrue(e.getCause().getMessage().contains("another server or database"), e.toString());
+  }
+
   @Test
   void aMadeUpSettingIsObeyedHoweverItIsNamed() {
     pool.setConnectionInitSql("SET app.region = 'north'; SET app.desk = 'front'");
