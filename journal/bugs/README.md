@@ -1149,3 +1149,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33004](fix-33004-an-undone-part-is-outvoted.md) | An undone transaction can be repaired, if several of its stores are restored again | open |
 | [fix-33005](fix-33005-a-neighbours-floors-pass-for-a-backups.md) | A neighbour's floors pass for a backup's, and a lost key commits twice | open |
 | [fix-33105](fix-33105-javas-check-undid-a-pools-schema.md) | Java's check of a pool undid its schema, and commits went to another | fixed |
+| [fix-33205](fix-33205-a-consumer-in-memory-counted-as-lasting.md) | A NATS consumer in memory counted as lasting, and a restart lost events | fixed |

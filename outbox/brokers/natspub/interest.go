@@ -25,8 +25,8 @@ func checkInterest(ctx context.Context, stream jetstream.Stream, subject string)
 	}
 	wanted, consumers := false, stream.ListConsumers(ctx)
 	for consumer := range consumers.Info() {
-		if consumer.Config.Durable == "" || consumer.Config.InactiveThreshold > 0 {
-			continue // the server deletes it by itself, and with it the events that only it wanted
+		if consumer.Config.Durable == "" || consumer.Config.InactiveThreshold > 0 || consumer.Config.MemoryStorage {
+			continue // the server deletes it by itself or at a restart, and with it the events that only it wanted
 		}
 		filters := consumer.Config.FilterSubjects
 		if len(filters) == 0 {
@@ -41,7 +41,7 @@ func checkInterest(ctx context.Context, stream jetstream.Stream, subject string)
 		return fmt.Errorf("asking for the consumers of the stream %s, which needs the right to $JS.API.CONSUMER.LIST.%[1]s: %w", config.Name, err)
 	}
 	return fmt.Errorf("nothing was sent, since the stream %s keeps only what a consumer wants: "+
-		"give it a durable consumer %s that has no inactive_threshold, or another retention policy", config.Name, needed)
+		"give it a durable consumer %s that has no inactive_threshold or mem_storage, or another retention policy", config.Name, needed)
 }
 
 // matches reports whether a filter, which may have wildcards, covers a subject. The client exports no such function.

@@ -142,6 +142,7 @@ func TestAConsumerThatOnlyLooksAtAStreamGetsItNoEvents(t *testing.T) {
 		"ephemeral": {jetstream.ConsumerConfig{}, "durable consumer"},
 		"named":     {jetstream.ConsumerConfig{Name: "look"}, "durable consumer"},
 		"expiring":  {jetstream.ConsumerConfig{Durable: "look", InactiveThreshold: time.Hour}, "inactive_threshold"},
+		"in-memory": {jetstream.ConsumerConfig{Durable: "look", MemoryStorage: true}, "mem_storage"},
 		"control":   {jetstream.ConsumerConfig{Durable: "reader"}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
