@@ -1025,7 +1025,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-21001](conn-21001-a-pooled-connection-stayed-on-a-standby.md) | Through PgBouncer, the store's pool stayed on the old primary after that had become a standby | fixed |
 | [report-26001](report-26001-a-pooled-connection-denied-confirmed-writes.md) | Behind PgBouncer, the store's pool denied confirmed writes after a switchover | fixed |
 | [conn-21005](conn-21005-a-loan-kept-its-session-writable.md) | A loan left the application's session writable on a read-only server | fixed |
-| [report-26004](report-26004-a-neighbours-read-only-flag-stopped-the-store.md) | Through PgBouncer, a read-only flag that another client left stopped the service | fixed |
+| [report-26004](report-26004-a-neighbours-read-only-flag-stopped-the-store.md) | Through PgBouncer, a read-only flag that another client left stopped the service | partly open |
 | [user-25010](user-25010-a-read-only-spell-left-joined-calls-failing.md) | Behind PgBouncer, a short read-only spell left joined calls failing until a restart | fixed |
 | [user-25005](user-25005-a-server-that-was-down-was-called-a-standby.md) | Behind PgBouncer, a database that was down was reported as a standby | fixed |
 | [user-25011](user-25011-a-read-only-database-was-blamed-on-the-acceptors.md) | A read-only database was reported as a lost majority of acceptors | fixed |
@@ -1034,7 +1034,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [conn-21006](conn-21006-an-outcome-waited-for-the-poolers-next-login.md) | With PgBouncer's defaults, a restart of one second kept locks for 14 s | fixed |
 | [report-26005](report-26005-the-root-certificate-was-read-once.md) | A store never read its `sslrootcert` again | fixed |
 | [spec-27002](spec-27002-only-the-first-hosts-password-was-read.md) | With several hosts, only the first one's line of the password file was read | fixed |
-| [lead-28007](lead-28007-a-librarys-pool-on-a-copy-took-writes.md) | A library's pool on a stale copy took ordinary writes and denied commits | fixed |
+| [lead-28007](lead-28007-a-librarys-pool-on-a-copy-took-writes.md) | A library's pool on a stale copy took ordinary writes and denied commits | partly open |
 | [conn-36001](conn-36001-a-neighbours-read-only-flag-stops-reservations.md) | Through PgBouncer, a read-only flag that another client leaves stops reservations | open |
 | [user-25001](user-25001-a-restart-left-a-lost-key-free.md) | A lost key committed twice after the list, if an acceptor had restarted | fixed |
 | [record-23001](record-23001-a-complete-list-lacked-keys.md) | A complete list lacked the keys of a coordinator that had restarted | fixed |
@@ -1120,7 +1120,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [small-38001](small-38001-a-mount-took-a-request-round-its-transaction.md) | In Python, a client's mount or proxy sent a joined request with no ticket | fixed |
 | [spec-27003](spec-27003-a-spare-unbalanced-the-charts-zones.md) | With a spare and no zones, the chart could put half of a group in one zone | fixed |
 | [ops-32009](ops-32009-replace-revoked-a-waiting-spare.md) | `replace` revoked a healthy machine that was waiting as the spare | fixed |
-| [conn-31006](conn-31006-two-servers-had-one-life.md) | After a failover between MySQL servers that started in the same second, the service took a row that its held part had locked | fixed |
+| [conn-31006](conn-31006-two-servers-had-one-life.md) | After a failover between MySQL servers that started in the same second, the service took a row that its held part had locked | partly open |
 | [conn-31007](conn-31007-the-old-primary-vouched-for-lost-locks.md) | After a MySQL switchover, the service took a row that its held part had locked | fixed |
 | [conn-31008](conn-31008-an-outcome-waited-on-the-old-primary.md) | After a MySQL switchover, a committed part kept its locks for ten seconds | fixed |
 | [small-38002](small-38002-the-unit-killed-for-an-unlisted-call.md) | On an older systemd, the unit would kill an acceptor at each start | fixed |
@@ -1138,7 +1138,7 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [old-7](old-7-a-moved-stores-old-replica-and-copy.md) | After a store moves to another cluster, an old replica can commit for a second, and the setting admits a copy | open |
 | [old-15](old-15-a-replica-saw-a-restore-before-the-word.md) | A replica that saw a restore before it heard of the accepted loss stopped needlessly | fixed |
 | [keys-34002](keys-34002-a-shard-withheld-a-new-parts-confirmation.md) | After a repair, a shard once would not confirm a new part | open |
-| [conn-39501](conn-39501-a-connection-outlived-its-servers-role.md) | After a switchover and another back, old connections were not checked for lost locks | fixed |
+| [conn-39501](conn-39501-a-connection-outlived-its-servers-role.md) | After a switchover and another back, old connections were not checked for lost locks | partly open |
 | [conn-39502](conn-39502-the-stores-own-questions-went-to-the-old-primary.md) | After a switchover, the store's own questions went to the old primary | fixed |
 | [fix-33001](fix-33001-an-undone-part-was-listed-again.md) | A second restore listed an undone part again, and its repair was applied | partly open |
 | [fix-33002](fix-33002-an-earlier-loss-left-a-false-gap.md) | A part that an earlier restore had lost left a false gap, and held the keys | fixed |
@@ -1150,3 +1150,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33005](fix-33005-a-neighbours-floors-pass-for-a-backups.md) | A neighbour's floors pass for a backup's, and a lost key commits twice | open |
 | [fix-33105](fix-33105-javas-check-undid-a-pools-schema.md) | Java's check of a pool undid its schema, and commits went to another | fixed |
 | [fix-33205](fix-33205-a-consumer-in-memory-counted-as-lasting.md) | A NATS consumer in memory counted as lasting, and a restart lost events | fixed |
+| [conn-39503](conn-39503-an-order-to-end-a-wait-names-only-a-number.md) | Just after a MySQL switchover, an order to end a lock wait can reach the other server's session | open |

@@ -1,6 +1,6 @@
 # conn-31006. After a failover between MySQL servers that started in the same second, the service took a row that its held part had locked
 
-**Fixed.** It was found by the search of the connectors and their leads at `aeb32630`.
+**Partly open:** a part that 0.2.0 prepared keeps the old gap. That is known from reading, and no marked test shows it yet. It was found by the search of the connectors and their leads at `aeb32630`.
 
 **How it showed.** An account was closed beside an invoice that excluded that, in three runs of three. The servers had agreed in the last byte of their ids as they started.
 

@@ -31,26 +31,26 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 513 | 23 | 8 | 1 | 545 |
+| wrong | 516 | 30 | 8 | 1 | 555 |
 | security | 58 | 7 | 1 | 0 | 66 |
-| stop | 141 | 36 | 1 | 0 | 178 |
+| stop | 140 | 37 | 1 | 0 | 178 |
 | late | 45 | 38 | 0 | 0 | 83 |
-| failure | 130 | 40 | 0 | 3 | 173 |
+| failure | 132 | 41 | 0 | 3 | 176 |
 | report | 36 | 12 | 1 | 0 | 49 |
 | cost | 11 | 7 | 0 | 0 | 18 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 955 | 163 | 11 | 4 | 1133 |
+| total | 959 | 172 | 11 | 4 | 1146 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 76 | 16 | 2 | 0 | 94 | 49 |
+| wrong | 79 | 23 | 2 | 0 | 104 | 54 |
 | security | 9 | 3 | 0 | 0 | 12 | 4 |
-| stop | 30 | 12 | 1 | 0 | 43 | 21 |
+| stop | 29 | 13 | 1 | 0 | 43 | 21 |
 | late | 5 | 12 | 0 | 0 | 17 | 2 |
-| failure | 16 | 17 | 0 | 0 | 33 | 13 |
+| failure | 18 | 18 | 0 | 0 | 36 | 15 |
 | report | 13 | 11 | 1 | 0 | 25 | 7 |
 | cost | 4 | 6 | 0 | 0 | 10 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 153 | 77 | 4 | 0 | 234 | 96 |
+| total | 157 | 86 | 4 | 0 | 247 | 103 |

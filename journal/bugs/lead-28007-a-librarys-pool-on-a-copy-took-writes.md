@@ -1,6 +1,6 @@
 # lead-28007. A library's pool on a stale copy took ordinary writes and denied commits
 
-**Fixed.** It was found by the search that followed earlier leads, at `aeb32630`. See [the design](../switchovers-and-poolers.md).
+**Partly open:** in TypeScript and Java, a connection that the application keeps is not checked again. That is known from reading, and no marked test shows it yet. It was found by the search that followed earlier leads, at `aeb32630`. See [the design](../switchovers-and-poolers.md).
 
 **How it showed.** Only the application's connection string named a copy. Transactions were refused, but ordinary writes went to the copy alone, and reads missed committed rows.
 

@@ -1,6 +1,6 @@
 # report-26004. Through PgBouncer, a read-only flag that another client left stopped the service
 
-**Fixed.** It was found by the search for situations that other projects' users have reported, at `aeb32630`. See [the design](../switchovers-and-poolers.md).
+**Partly open:** a handler still gets a neighbour's other settings. That is known from reading, and no marked test shows it yet. It was found by the search for situations that other projects' users have reported, at `aeb32630`. See [the design](../switchovers-and-poolers.md).
 
 **How it showed.** A replica never became ready, and did not finish the part that its predecessor had left. A running one aborted a third of its bookings with `ErrEnded`.
 
