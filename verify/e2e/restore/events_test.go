@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
+	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/outbox"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -155,6 +156,43 @@ func TestARepairedPartsEventsKeepTheirIDs(t *testing.T) {
 				t.Errorf("the events were %v, and the repairs have added %v", first, again)
 			}
 		})
+	}
+}
+
+// The control is the test above, whose undone event has a topic of its own.
+func TestAnUndoneEventChangesNoOthersID(t *testing.T) {
+	knownbug.Fails(t, "fix-33204")
+	w := newWorld(t, time.Hour)
+	b := &eventBooks{sqlBooks: newSQL(w, localdb.Postgres, false).(*sqlBooks)}
+	b.box = must(outbox.OpenAs(w.ctx, b.db, "vessel"))
+	book := func(undo outbox.Event, start []keelwright.Option, opts ...keelwright.TxOption) (result keelwright.Result, events map[string]string) {
+		store := b.open()
+		defer store.Close()
+		service := must(keelwright.Start(w.ctx, w.cluster.Service("vessel"), store, start...))
+		defer service.Close()
+		db := b.store.DB(service)
+		w.eventually("the order commits", func() bool {
+			var err error
+			result, err = w.desk.Run(w.ctx, func(ctx context.Context) error {
+				undone, err := db.BeginTx(ctx, nil)
+				if err != nil {
+					return err
+				}
+				return errors.Join(b.box.Add(ctx, undone, undo), undone.Rollback(), b.join(ctx, db, "order"))
+			}, opts...)
+			return err == nil || errors.Is(err, keelwright.ErrUnknown) && must(w.desk.Lookup(w.ctx, result.ID)) == keelwright.Committed
+		})
+		return result, b.events(3)
+	}
+	w.serve("vessel", b)()
+	restore := b.copyTables()
+	lost, first := book(outbox.Event{Topic: "booked", Key: "acme"}, nil)
+	restore()
+	stop, word := w.acceptLoss(b)
+	w.lost()
+	stop()
+	if _, again := book(outbox.Event{Topic: "undone"}, []keelwright.Option{word}, keelwright.Repair("vessel", lost.ID)); !maps.Equal(first, again) {
+		t.Errorf("the events were %v, and the repair has added %v", first, again)
 	}
 }
 
