@@ -25,5 +25,5 @@ The change there is an `INSERT … ON CONFLICT DO UPDATE`. An `UPDATE` would tak
 
 ## What goes into the hash
 
-The payload does not, since it often has the time or a serial number, which a repair changes. An event is numbered within its topic and key, so the order of a part's parallel calls matters only if they share both.
-So a repair that adds other events than the part did, under one topic and key, has them taken for the first ones.
+At first the payload did not, since it often has the time or a serial number, which a repair changes. But a repair that added other events than the part did, under one topic and key, then had them taken for the first ones ([fix-33204](bugs/fix-33204-an-undone-event-shifts-the-ids.md)).
+A repeat does less harm than a loss, so now it does, and an event is numbered only among its equals.

@@ -2,8 +2,8 @@
 
 // Package eventid gives an outbox's event the same id in a lost part and in its repair, so that a consumer drops the second.
 //
-// The id is a hash of the transaction's id, the service, the event's topic and key, and how many events with those the part
-// has added before it. So it does not depend on the order of a part's unrelated events, or on a payload that has the time in it.
+// The id is a hash of the transaction's id, the service, the event's topic, key and payload, and how many events with those
+// the part has added before it. So only equal events ever share an id, whatever else a part or its repair adds or undoes.
 //
 // The outbox only writes a statement, so it passes an [ID] as the first argument, and the store that runs it fills that in. Steps and
 // joined calls run before their transaction has an id. Their events get a provisional one, which the store replaces as it prepares.
@@ -34,11 +34,14 @@ type ID struct {
 	seqs   []int64
 }
 
-type line struct{ topic, key string }
+type line struct {
+	topic, key string
+	payload    [sha256.Size]byte
+}
 
 // New takes the tag of the event's service, and whether the statement wants its arguments in hexadecimal.
-func New(tag, topic, key string, asHex bool) *ID {
-	return &ID{text: rand.Text()[:shard.EventRandomLength], tag: tag, asHex: asHex, line: line{topic, key}}
+func New(tag, topic, key string, payload []byte, asHex bool) *ID {
+	return &ID{text: rand.Text()[:shard.EventRandomLength], tag: tag, asHex: asHex, line: line{topic, key, sha256.Sum256(payload)}}
 }
 
 // Value implements [driver.Valuer].
@@ -50,7 +53,7 @@ func (id *ID) Value() (driver.Value, error) {
 }
 
 func (id *ID) in(part api.Part) string {
-	sum := sha256.Sum256(fmt.Appendf(part.Tx[:], "%q%q%q%d", part.Service, id.line.topic, id.line.key, id.number))
+	sum := sha256.Sum256(fmt.Appendf(part.Tx[:], "%q%q%q%x%d", part.Service, id.line.topic, id.line.key, id.line.payload, id.number))
 	return base32.StdEncoding.EncodeToString(sum[:])[:shard.EventRandomLength]
 }
 

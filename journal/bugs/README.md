@@ -1151,4 +1151,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33105](fix-33105-javas-check-undid-a-pools-schema.md) | Java's check of a pool undid its schema, and commits went to another | fixed |
 | [fix-33205](fix-33205-a-consumer-in-memory-counted-as-lasting.md) | A NATS consumer in memory counted as lasting, and a restart lost events | fixed |
 | [conn-39503](conn-39503-an-order-to-end-a-wait-names-only-a-number.md) | Just after a MySQL switchover, an order to end a lock wait can reach the other server's session | open |
-| [fix-33204](fix-33204-an-undone-event-shifts-the-ids.md) | An event that a savepoint undid shifts the ids, so a repair's events get others | open |
+| [fix-33204](fix-33204-an-undone-event-shifts-the-ids.md) | An event that a savepoint undid shifts the ids, so a repair's events get others | fixed |

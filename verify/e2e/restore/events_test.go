@@ -13,7 +13,6 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/dev/localdb"
-	"github.com/keelwright/keelwright/internal/knownbug"
 	"github.com/keelwright/keelwright/outbox"
 	"github.com/keelwright/keelwright/store/mysql"
 	"github.com/keelwright/keelwright/store/postgres"
@@ -161,7 +160,6 @@ func TestARepairedPartsEventsKeepTheirIDs(t *testing.T) {
 
 // The control is the test above, whose undone event has a topic of its own.
 func TestAnUndoneEventChangesNoOthersID(t *testing.T) {
-	knownbug.Fails(t, "fix-33204")
 	w := newWorld(t, time.Hour)
 	b := &eventBooks{sqlBooks: newSQL(w, localdb.Postgres, false).(*sqlBooks)}
 	b.box = must(outbox.OpenAs(w.ctx, b.db, "vessel"))
