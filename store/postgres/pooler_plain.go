@@ -3,6 +3,7 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
@@ -33,6 +34,7 @@ type entrant struct {
 	entry    string      // empty until the server is known
 	messages []byte      // the same, in the extended protocol
 	isWanted atomic.Bool // by the statement that is being sent
+	parse    []byte      // the driver's last Parse that had an entry before it
 
 	owed    int    // answers to an entry that have yet to be taken out
 	pending []byte // a message for the driver that came among them
@@ -110,7 +112,13 @@ func (e *entrant) Write(messages []byte) (int, error) {
 	all := messages
 	switch {
 	case !e.isWanted.Load() || len(messages) < 5:
-	case messages[0] == sendsParse, messages[0] == sendsBind:
+	case messages[0] == sendsParse:
+		all, e.owed = slices.Concat(e.messages, messages), 3
+		e.parse = append(e.parse[:0], messages[:1+binary.BigEndian.Uint32(messages[1:])]...)
+	case messages[0] == sendsBind && bytes.HasPrefix(messages[5:], []byte{0, 0}):
+		// This binds the unnamed statement of the last round trip. The entry replaces that, so it is parsed again.
+		all, e.owed = slices.Concat(e.messages, e.parse, messages), 4
+	case messages[0] == sendsBind:
 		all, e.owed = slices.Concat(e.messages, messages), 3
 	case messages[0] == sendsQuery:
 		length := binary.BigEndian.Uint32(messages[1:]) + uint32(len(e.entry)+1)
