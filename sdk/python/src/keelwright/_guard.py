@@ -11,7 +11,7 @@ import math
 import time
 from collections.abc import Generator
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import psycopg
 from psycopg.pq import TransactionStatus
@@ -31,7 +31,10 @@ _borrowers: WeakKeyDictionary[Any, Agent] = WeakKeyDictionary()
 LEASE = 0.1
 """The seconds for which a connection may be used once it has been found to lead to the agent's primary."""
 
+IN_DOUBT = "keelwright: this statement has no answer, and what it wrote may or may not last, since its server was not the agent's primary afterwards"
+
 _checked: WeakKeyDictionary[Any, float] = WeakKeyDictionary()
+_made_read_only: WeakSet[Any] = WeakSet()  # by the application, on a server that is not
 
 
 def note_taken(kw: Agent, conn: Any) -> None:
@@ -52,12 +55,11 @@ def _at_store(kw: Agent, conn: Any, exchange: Any) -> Any:
     """Returns an exchange with the server, unless the store may not be used so."""
     if kw._is_shard:
         refuse_at_shard()
-    if not _is_idle(conn):
-        return exchange
-    if kw._await_guard:
+    if getattr(exchange, "__name__", "") == "notifies":  # which sends nothing
+        return _queued_or(conn, exchange)
+    if kw._await_guard and _is_idle(conn):
         exchange = _after(kw._await_guard, conn, exchange)
-    check = kw._greeting.get("checkStore")
-    return _after_check(check, conn, exchange) if check and time.monotonic() - _checked.get(conn, -math.inf) >= LEASE else exchange
+    return _between_checks(kw, conn, exchange) if kw._greeting.get("checkStore") else exchange
 
 
 def _is_idle(conn: Any) -> bool:
@@ -71,14 +73,53 @@ def _after(statement: str, conn: Any, exchange: Any) -> Generator[Any, Any, Any]
     return (yield from exchange)
 
 
-def _after_check(statement: str, conn: Any, exchange: Any) -> Generator[Any, Any, Any]:
+def _queued_or(conn: Any, notifies: Any) -> Generator[Any, Any, Any]:
+    """Comes before psycopg waits for the socket, from which the library's own statements may have read a notification."""
+    return list(iter(conn.pgconn.notifies, None)) or (yield from notifies)
+
+
+def _between_checks(kw: Agent, conn: Any, exchange: Any) -> Generator[Any, Any, Any]:
+    """Checks afterwards too, since a freeze does not touch a statement or a transaction that has begun."""
+    if _needs_lease(conn) and (error := (yield from _check(kw, conn))):
+        raise error
+    result = yield from exchange
+    if _needs_lease(conn) or _may_be_frozen(conn):
+        if error := (yield from _check(kw, conn)):
+            raise psycopg.OperationalError(IN_DOUBT) from error
+        while notification := conn.pgconn.notifies():  # as psycopg does with those that come during a statement
+            if conn.pgconn.notify_handler:
+                conn.pgconn.notify_handler(notification)
+    return result
+
+
+def _needs_lease(conn: Any) -> bool:
+    return time.monotonic() - _checked.get(conn, -math.inf) >= LEASE and _is_idle(conn)
+
+
+def _is_read_only(conn: Any) -> bool:
+    return bool(conn.pgconn.parameter_status(b"default_transaction_read_only") == b"on")
+
+
+def _may_be_frozen(conn: Any) -> bool:
+    """Goes by what the server reports unasked, since a check inside every transaction could take its snapshot too early."""
+    if not _is_read_only(conn):
+        _made_read_only.discard(conn)
+        return False
+    is_free = conn.pgconn.transaction_status in (TransactionStatus.IDLE, TransactionStatus.INTRANS) and not conn.pgconn.pipeline_status
+    return is_free and conn not in _made_read_only
+
+
+def _check(kw: Agent, conn: Any) -> Generator[Any, Any, Any]:
+    """Returns the error, if the connection does not lead to the agent's primary."""
     asked = time.monotonic()
-    error, _ = yield from run_sql(conn, statement)
+    error, _ = yield from run_sql(conn, kw._greeting.get("checkStore", ""))
     if error:
         conn.pgconn.finish()  # so that its pool makes another, which may reach the new primary
-        raise error
+        return error
     _checked[conn] = asked
-    return (yield from exchange)
+    if _is_read_only(conn):
+        _made_read_only.add(conn)
+    return None
 
 
 def _refusing(wait: Any) -> Any:
