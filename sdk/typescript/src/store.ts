@@ -7,7 +7,7 @@ import type { Message } from "./wire.js";
 const verdictWaitMs = 30_000;
 
 /** How long a client may be given out once it has been found to lead to the agent's primary. */
-const leaseMs = 100;
+export const leaseMs = 100;
 
 /** What an agent has said of the database whose pool it borrows. */
 export class Store {
@@ -47,6 +47,11 @@ export class Store {
     if (!this.#hello.checkStore || asked - (this.#checked.get(client) ?? -Infinity) < leaseMs) return;
     await run(this.#hello.checkStore);
     this.#checked.set(client, asked);
+  }
+
+  /** Is that statement, if the agent has given one. */
+  get checkStore(): string | undefined {
+    return this.#hello.checkStore;
   }
 
   /** Ends the wait for an agent that will not be asked again. */
