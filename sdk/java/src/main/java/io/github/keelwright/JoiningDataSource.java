@@ -28,7 +28,7 @@ final class JoiningDataSource implements DataSource {
   private static final Set<String> POOLS = Set.of("org.postgresql.", "com.zaxxer.hikari.", "org.apache.commons.dbcp", "org.apache.tomcat.", "com.mchange.",
       "io.agroal.", "org.jboss.as.connector.", "org.jboss.jca.", "com.alibaba.druid.pool.DruidDataSource", "org.vibur.", "oracle.ucp.");
 
-  private static final long LEASE_NANOS = 100_000_000;
+  static final long LEASE_NANOS = 100_000_000;
 
   /** When each of the driver's connections was last asked where it leads. */
   private final Map<BaseConnection, Long> checked = Collections.synchronizedMap(new WeakHashMap<>());
@@ -103,7 +103,7 @@ final class JoiningDataSource implements DataSource {
         throw e;
       }
     }
-    return new OutsideConnection(agent, taken).wrapper;
+    return new OutsideConnection(agent, taken, checked).wrapper;
   }
 
   /** Fails unless a connection has just been found to lead to the agent's primary. */

@@ -154,6 +154,7 @@ class PoolTest {
   @Test
   void aPoolForAnotherDatabaseIsRefused() {
     plain.execute("CREATE DATABASE another");
+    pool.setMinimumIdle(1); // or HikariCP does not replace the loan's connection for a caller who is already waiting
     var another = (PGSimpleDataSource) pool.getDataSource();
     another.setDatabaseName("another");
     var theirs = new JdbcTemplate(another);
