@@ -14,7 +14,8 @@ No vote, confirmation or ordinary statement uses a server unless that very serve
 | any other vote or confirmation, a handler's connection, and the Go pools | the lease |
 | a batch of reservations | a finding in its own round trip and session |
 | an ordinary statement through a pooler | the lease, and an entry in its own transaction |
-| a library's pool | a statement from `hello`, once in 100 ms for each connection |
+| a library's pool | a statement from `hello`, once in 100 ms for each connection, and when the server reports a freeze |
+| an ordinary statement that may have committed | the lease again afterwards ([fix-33101](bugs/fix-33101-a-freeze-lost-writes-in-progress.md)) |
 
 The old primary is frozen before a standby is promoted. So a write that is followed by a finding of *writable* reached a standby before any promotion, and every lease ends before the new primary confirms anything, since a store waits 100 ms on a server that is new to it.
 

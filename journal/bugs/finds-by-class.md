@@ -31,26 +31,26 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 516 | 31 | 8 | 1 | 556 |
+| wrong | 518 | 32 | 8 | 1 | 559 |
 | security | 58 | 7 | 1 | 0 | 66 |
 | stop | 140 | 37 | 1 | 0 | 178 |
 | late | 45 | 38 | 0 | 0 | 83 |
-| failure | 132 | 41 | 0 | 3 | 176 |
+| failure | 133 | 41 | 0 | 3 | 177 |
 | report | 36 | 12 | 1 | 0 | 49 |
 | cost | 11 | 7 | 0 | 0 | 18 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 959 | 173 | 11 | 4 | 1147 |
+| total | 962 | 174 | 11 | 4 | 1151 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 79 | 24 | 2 | 0 | 105 | 55 |
+| wrong | 81 | 25 | 2 | 0 | 108 | 58 |
 | security | 9 | 3 | 0 | 0 | 12 | 4 |
 | stop | 29 | 13 | 1 | 0 | 43 | 21 |
 | late | 5 | 12 | 0 | 0 | 17 | 2 |
-| failure | 18 | 18 | 0 | 0 | 36 | 15 |
+| failure | 19 | 18 | 0 | 0 | 37 | 16 |
 | report | 13 | 11 | 1 | 0 | 25 | 7 |
 | cost | 4 | 6 | 0 | 0 | 10 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 157 | 87 | 4 | 0 | 248 | 104 |
+| total | 160 | 88 | 4 | 0 | 252 | 108 |

@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from unittest import expectedFailure
 
 import psycopg
 from support import COUNT, INSERT, URL, Case, execute
@@ -61,6 +62,13 @@ class Switchover(Case):
                 for name, use in {"read": lambda: reader.execute(COUNT), "commit": writer.commit, "lone statement": waiting.result}.items():
                     with self.subTest(name), self.assertRaisesRegex(psycopg.OperationalError, "may or may not"):
                         use()
+
+    @expectedFailure  # known bug fix-33104
+    def test_a_pipeline_answers_nothing_once_its_server_is_frozen(self) -> None:
+        with self.vessel.pool.connection() as conn:
+            conn.autocommit = True
+            with conn.pipeline(), self.frozen(), self.assertRaises(psycopg.OperationalError):
+                conn.execute(COUNT).fetchone()
 
     def test_a_session_may_make_itself_read_only_and_choose_its_level_late(self) -> None:
         with self.vessel.pool.connection() as conn:
