@@ -1152,7 +1152,6 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33205](fix-33205-a-consumer-in-memory-counted-as-lasting.md) | A NATS consumer in memory counted as lasting, and a restart lost events | fixed |
 | [conn-39503](conn-39503-an-order-to-end-a-wait-names-only-a-number.md) | Just after a MySQL switchover, an order to end a lock wait can reach the other server's session | open |
 | [fix-33204](fix-33204-an-undone-event-shifts-the-ids.md) | An event that a savepoint undid shifts the ids, so a repair's events get others | fixed |
-| [fix-33204](fix-33204-an-undone-event-shifts-the-ids.md) | An event that a savepoint undid shifts the ids, so a repair's events get others | open |
 | [fix-33101](fix-33101-a-freeze-lost-writes-in-progress.md) | A switchover by freezing lost ordinary writes that were in progress | fixed |
 | [fix-33102](fix-33102-pythons-check-kept-a-notification-back.md) | Python's check of a pool kept a notification back until the next | fixed |
 | [fix-33103](fix-33103-an-entry-took-its-statements-place.md) | Through PgBouncer, an entry took its statement's place, and a query found no rows | fixed |

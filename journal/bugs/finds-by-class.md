@@ -31,7 +31,7 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 518 | 32 | 8 | 1 | 559 |
+| wrong | 519 | 31 | 8 | 1 | 559 |
 | security | 58 | 7 | 1 | 0 | 66 |
 | stop | 140 | 37 | 1 | 0 | 178 |
 | late | 45 | 38 | 0 | 0 | 83 |
@@ -39,13 +39,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 36 | 12 | 1 | 0 | 49 |
 | cost | 11 | 7 | 0 | 0 | 18 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 962 | 174 | 11 | 4 | 1151 |
+| total | 963 | 173 | 11 | 4 | 1151 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 81 | 25 | 2 | 0 | 108 | 58 |
+| wrong | 82 | 24 | 2 | 0 | 108 | 58 |
 | security | 9 | 3 | 0 | 0 | 12 | 4 |
 | stop | 29 | 13 | 1 | 0 | 43 | 21 |
 | late | 5 | 12 | 0 | 0 | 17 | 2 |
@@ -53,4 +53,4 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 13 | 11 | 1 | 0 | 25 | 7 |
 | cost | 4 | 6 | 0 | 0 | 10 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 160 | 88 | 4 | 0 | 252 | 108 |
+| total | 161 | 87 | 4 | 0 | 252 | 108 |
