@@ -1156,3 +1156,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33102](fix-33102-pythons-check-kept-a-notification-back.md) | Python's check of a pool kept a notification back until the next | fixed |
 | [fix-33103](fix-33103-an-entry-took-its-statements-place.md) | Through PgBouncer, an entry took its statement's place, and a query found no rows | fixed |
 | [fix-33104](fix-33104-a-connection-in-use-missed-a-freeze.md) | After a freeze, a library's connection that was in use denied confirmed commits | partly open |
+| [fix-33301](fix-33301-a-loan-waited-for-the-pools-check.md) | In TypeScript, a loan waited for a check that it did not need, and a busy process refused work | fixed |

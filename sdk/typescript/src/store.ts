@@ -90,3 +90,18 @@ export class Store {
 
 /** Those of each lent pool, which services may share, and of each client that it has given out for ordinary use. */
 export const storesOf = new WeakMap<object, Store[]>();
+
+let lending = false;
+
+/** Takes a client for the agent. That checks the client's server itself, and waits only so long for a busy application. */
+export function forLoan<T>(connect: () => T): T {
+  lending = true;
+  try {
+    return connect();
+  } finally {
+    lending = false;
+  }
+}
+
+/** Is true only until the pool's `connect` first waits. */
+export const isForLoan = (): boolean => lending;

@@ -135,3 +135,18 @@ test("a pool outlives the end of an idle connection, as at a restart of the serv
     assert.equal(heard.length, Number(listens));
   }
 });
+
+test("a loan does not wait for the check of the pool's server, which the agent makes itself", async (t) => {
+  const [kw, pool] = another(t, { max: 1 });
+  const sent: unknown[] = [];
+  pool.on("connect", (client) => {
+    const query = client.query.bind(client) as (...args: unknown[]) => unknown;
+    Object.assign(client, { query: (...args: unknown[]) => (sent.push(args[0]), query(...args)) });
+  });
+  await plainly("SELECT 'ordinary'", [], pool);
+  const [check] = sent.splice(0);
+  assert.match(String(check), /keelwright/); // the control
+  await sleep(150); // until the connection's lease has ended
+  await kw.run((tx) => tx.db.query("SELECT 'lent'"), applied);
+  assert.ok(sent.length > 0 && !sent.includes(check));
+});
