@@ -158,6 +158,9 @@ func TestAListedKeyIsFreeAfterItsRetention(t *testing.T) {
 	began := time.Now()
 	restore()
 	w.list(part)
+	if r, err := book("old"); !errors.Is(err, keelwright.ErrLost) { // the store's hold on every key would not say so
+		t.Fatalf("the listed key first gave %+v, %v", r, err)
+	}
 	for {
 		r, err := book("old")
 		if err == nil && !r.Repeated {

@@ -252,7 +252,9 @@ func TestALostKeyCommitsOnceThoughItsCopyStaysBehindTheWork(t *testing.T) {
 			b.add()
 		}
 		check(b.mover().Spread(b.ctx(), shards))
-		if again, err := book(); !errors.Is(err, keelwright.ErrUnknown) || shards == 2 && !names(again, err, first.ID) {
+		again, err := book()
+		toldOfTheLoss := errors.Is(err, keelwright.ErrLost) && names(again, err, first.ID)
+		if !errors.Is(err, keelwright.ErrUnknown) || shards == 2 && !toldOfTheLoss {
 			b.Errorf("the retry of %v gave %+v and %v", first.ID, again, err)
 		}
 		b.audit(deposit)
