@@ -55,12 +55,16 @@ func TestACustomersChargesAreNumberedWithoutAGapInOneShard(t *testing.T) {
 	}
 }
 
+// The second transaction is another booking. No word frees the key of the first.
 func TestAWordExcusesOnlyThePartThatWasLost(t *testing.T) {
 	s := settings{Retention: time.Minute, Stores: map[string]string{"s": "embedded", "z": "embedded"}}
-	name := "b"
-	for s.booking(name).keyAt != "s" {
-		name += "b"
+	keyedAtS := func(name string) string {
+		for s.booking(name).keyAt != "s" {
+			name += "b"
+		}
+		return name
 	}
+	first, second := keyedAtS("b"), keyedAtS("c")
 	const (
 		lost  = "0 a0 joined; 10 c begun; 10.1 s asked; 10.2 s voted prepared; 10.3 c told committed; 11 s store-lost since=9; 13 s admitted;"
 		again = lost + "14 d begun tx=t2; 14 s asked tx=t2; 14.1 s voted prepared tx=t2; 14.2 d told committed tx=t2;"
@@ -69,13 +73,17 @@ func TestAWordExcusesOnlyThePartThatWasLost(t *testing.T) {
 	for record, want := range map[string]string{
 		lost + "20 s awaited unapplied":       "",
 		lost + "20 s awaited confirmed":       readYourWrites,
-		lost + "20 e returned aborted":        "",
+		lost + "20 e returned aborted":        errorIsFinal,
 		kept + "20 s awaited confirmed tx=t2": "",
-		kept + "20 e returned aborted":        errorIsFinal,
+		kept + "20 e returned aborted tx=t2":  errorIsFinal,
 		again:                                 sawWhatCommits,
 	} {
 		events := parse(t, record)
 		for i, e := range events {
+			name := first
+			if e.Tx == "t2" || e.Kind == booked {
+				name = second
+			}
 			if e.Work, e.Booking, e.Call, e.Callees = e.Tx, name, e.Node, []string{"s"}; e.Kind == begun {
 				e.Runs = []string{"k book b s " + e.Tx}
 			} else if e.Kind == booked {
