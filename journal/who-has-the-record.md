@@ -75,7 +75,7 @@ An ordinary booking has no new message, statement, sync or byte. These are count
 | what | cost |
 | --- | --- |
 | A start, with every disk whole and every group up | Nothing more before its first work, which already needed every group. It posts that it serves after the slowest group's first list, and not the quickest's. So with several groups its work begins later by the difference between those two. |
-| A start or a failover while a group's only majority includes a partial disk | **It takes no new work until one more member is back,** however long that is, and then after one handover and one more list: about three round trips and two syncs. A running process goes on. |
+| A start or a failover while a group's only majority includes a partial disk | **It takes no new work until one more member is back,** however long that is ([check-35004](bugs/check-35004-a-restart-waits-beside-a-disk-without-the-record.md)), and then after one handover and one more list: about three round trips and two syncs. A running process goes on. |
 | A start while a group is away, or a vote is in doubt | It took no work before either. It now also answers no `Await` and no question about a key, until a ballot has needed it. A client is told *unreachable* without the reason, which `status` and the service's log have. |
 | A lock that needs such a newcomer's veto | 100 ms for the repeat, and then its admission: two posts that a majority syncs, and the reads of the store that they call for. |
 | A new disk | It is informed one round trip and one sync later, and more if there are many uncovered commits. |

@@ -71,6 +71,22 @@ func TestAServiceThatRestartsWorksWhileOneGroupIsAway(t *testing.T) {
 	})
 }
 
+// Two members of three are up, and the store lacks nothing.
+func TestAServiceThatRestartsWorksBesideAnEmptyDiskWhileAMemberIsAway(t *testing.T) {
+	withAndWithout(t, "check-35004", func(t *testing.T, emptied bool) {
+		c, data := afterADeath(1)
+		inReach := c.acceptors[1:]
+		if c.isolate(c.acceptors[0]); emptied {
+			c.goBack(c.acceptors[1], nil)
+		}
+		c.settle(inReach, inReach)
+		n := c.serveVolume(data, 0)
+		if c.runAmong(5*time.Second, inReach); !n.mayBegin() {
+			t.Errorf("the store lacks nothing, and takes no work: %s", n.awaits())
+		}
+	})
+}
+
 // Group 1 is active, and has been cut off from group 0 since before that.
 func TestNoWorkBeginsWithoutAGroupThatTheOthersKnowOnlyAsJoining(t *testing.T) {
 	withAndWithout(t, "check-35003", func(t *testing.T, unheard bool) {

@@ -1157,3 +1157,4 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33103](fix-33103-an-entry-took-its-statements-place.md) | Through PgBouncer, an entry took its statement's place, and a query found no rows | fixed |
 | [fix-33104](fix-33104-a-connection-in-use-missed-a-freeze.md) | After a freeze, a library's connection that was in use denied confirmed commits | partly open |
 | [fix-33301](fix-33301-a-loan-waited-for-the-pools-check.md) | In TypeScript, a loan waited for a check that it did not need, and a busy process refused work | fixed |
+| [check-35004](check-35004-a-restart-waits-beside-a-disk-without-the-record.md) | Beside a disk without the record, a service that restarts takes no work | open |

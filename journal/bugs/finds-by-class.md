@@ -33,13 +33,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | --- | --: | --: | --: | --: | --: |
 | wrong | 519 | 31 | 8 | 1 | 559 |
 | security | 58 | 7 | 1 | 0 | 66 |
-| stop | 140 | 37 | 1 | 0 | 178 |
+| stop | 140 | 38 | 1 | 0 | 179 |
 | late | 45 | 38 | 0 | 0 | 83 |
-| failure | 133 | 41 | 0 | 3 | 177 |
+| failure | 134 | 41 | 0 | 3 | 178 |
 | report | 36 | 12 | 1 | 0 | 49 |
 | cost | 11 | 7 | 0 | 0 | 18 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 963 | 173 | 11 | 4 | 1151 |
+| total | 964 | 174 | 11 | 4 | 1153 |
 
 ## Filed since `3970b333`
 
@@ -47,10 +47,10 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | --- | --: | --: | --: | --: | --: | --: |
 | wrong | 82 | 24 | 2 | 0 | 108 | 58 |
 | security | 9 | 3 | 0 | 0 | 12 | 4 |
-| stop | 29 | 13 | 1 | 0 | 43 | 21 |
+| stop | 29 | 14 | 1 | 0 | 44 | 22 |
 | late | 5 | 12 | 0 | 0 | 17 | 2 |
-| failure | 19 | 18 | 0 | 0 | 37 | 16 |
+| failure | 20 | 18 | 0 | 0 | 38 | 17 |
 | report | 13 | 11 | 1 | 0 | 25 | 7 |
 | cost | 4 | 6 | 0 | 0 | 10 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 161 | 87 | 4 | 0 | 252 | 108 |
+| total | 162 | 88 | 4 | 0 | 254 | 110 |
