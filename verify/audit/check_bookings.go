@@ -184,8 +184,8 @@ func (c *checker) checkReturn(e event, commits []*transaction) {
 	}
 	c.counts["returned "+e.Result]++
 	keyLost := winner != nil && c.keyGivenUpBy(winner, e.At)
-	if keyLost && (resultLost && e.Repeated || e.Result == unknown && asksForAList(e.Text)) {
-		c.counts[lostKeysRetried]++
+	if keyLost {
+		c.countRetryOfALostKey(e, resultLost)
 	}
 	if winner != nil && e.At-winner.Since < c.keysKept && !resultLost {
 		if e.Cause == expired || e.Result == expired {

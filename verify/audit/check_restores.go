@@ -4,7 +4,10 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/keelwright/keelwright"
 )
 
 // What is excused when a store has gone back in time. Each is counted, and none is an outcome.
@@ -12,6 +15,7 @@ const (
 	forgottenParts  = "parts that a store forgot"
 	excusedVetoes   = "waits for an acceptor because a store contradicted itself"
 	lostKeysRetried = "repeats of a key that an operator had given up"
+	heldKeysRetried = "repeats of a key that was held until its store had been listed"
 	keptParts       = "parts restored after the retention"
 )
 
@@ -192,4 +196,14 @@ func (c *checker) keyGivenUpBy(commit *transaction, by time.Duration) bool {
 	return slices.ContainsFunc(commit.services(), func(service string) bool {
 		return c.givenUp(commit, service, by) && unsharded(service) == c.booking(commit.Booking).keyAt
 	})
+}
+
+// countRetryOfALostKey tells a repeat that is told of its loss from one that only met the store's hold on all its keys.
+func (c *checker) countRetryOfALostKey(e event, resultLost bool) {
+	switch {
+	case resultLost && e.Repeated, e.Result == unknown && strings.Contains(e.Text, keelwright.ErrLost.Error()):
+		c.counts[lostKeysRetried]++
+	case e.Result == unknown && asksForAList(e.Text):
+		c.counts[heldKeysRetried]++
+	}
 }
