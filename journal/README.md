@@ -291,6 +291,7 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [recorded-runs-since-6240f1a8](recorded-runs-since-6240f1a8.md): The same with power cuts, MySQL, spares, groups and shards.
 - [recorded-runs-at-303cef1f](recorded-runs-at-303cef1f.md): The same with restores, joined calls, PgBouncer, overloads and credentials.
 - [promises-at-159c790f](promises-at-159c790f.md): The lab and the audit at that commit, with probes of `Await` and keys beside stale copies.
+- [review-of-changed-checks-since-aeb32630](review-of-changed-checks-since-aeb32630.md): Seven checks that became looser, and which are strict again.
 - [review-of-changed-checks-since-a8d63392](review-of-changed-checks-since-a8d63392.md): Each later change to a check, of which none is looser than its rule.
 - [review-of-changed-checks-since-6240f1a8](review-of-changed-checks-since-6240f1a8.md): Which changed checks became looser, and which were restored.
 - [loose-and-unsteady-checks](loose-and-unsteady-checks.md): What became of each loosened check and unsteady test, and how known bugs are counted.
