@@ -71,18 +71,57 @@ func backupFloor(service string, at uint32, series protocol.SeriesID) string {
 	return fmt.Sprintf("the floor of %x in the backup of %s at %d", uint64(series), service, at)
 }
 
+// maxGenerationsBack bounds the search for a store's note of a name. An older backup is searched as if it had no floors.
+const maxGenerationsBack = 32
+
+// findStrangers returns the services whose names the store has not noted in any generation before one; see [identity.Naming].
+// Its floors may all be a neighbour's, so they show none of those services' commits to be there.
+func (p *Participant) findStrangers(ctx context.Context, storeID, generation uint64) (strangers []string, _ error) {
+	for _, service := range p.host.Services {
+		served := false
+		for back := uint64(1); back <= min(generation, maxGenerationsBack) && !served; back++ {
+			for _, id := range []uint64{storeID, storeID ^ shardedMask} {
+				has, err := p.hasMark(ctx, identity.Unnamed.Mark(p.profile.Cluster, service, protocol.StoreID(id), generation-back))
+				if err != nil {
+					return nil, err
+				}
+				served = served || has
+			}
+		}
+		if !served {
+			strangers = append(strangers, service)
+		}
+	}
+	return strangers, nil
+}
+
 // backupFloors returns nothing unless the floors are still the backup's. It notes them, for the time after they have risen.
+// A floor that may be a neighbour's counts as 0 and gets no note, so no commit below it is taken to be there, or to be lost.
 func (p *Participant) backupFloors(ctx context.Context, service string, r restore, series []protocol.SeriesID) ([]uint32, error) {
-	floors, notes := make([]uint32, len(series)), make([]protocol.Epoch, len(series))
-	_, err := p.lacks(len(series), func(i int) (_ bool, err error) {
+	foreign, err := p.hasReached(ctx, foreignRestore, service, max(r.Since, 1))
+	if err != nil {
+		return nil, err
+	}
+	floors := make([]uint32, len(series))
+	_, err = p.lacks(len(series), func(i int) (_ bool, err error) {
 		floors[i], err = searchFloor(func(n uint32) (bool, error) { return p.hasFloor(ctx, protocol.Epoch{Series: series[i], Number: n}) })
-		notes[i] = identity.NamedMark(backupFloor(service, r.At, series[i]), floors[i]+1)
 		return true, err
 	})
 	if err != nil {
 		return nil, err
 	} else if held, err := p.holdsFloors(ctx, r.hold); !held {
 		return nil, err
+	}
+	var notes []protocol.Epoch
+	for i, floor := range floors {
+		if foreign && floor > 0 {
+			floors[i] = 0
+		} else {
+			notes = append(notes, identity.NamedMark(backupFloor(service, r.At, series[i]), floor+1))
+		}
+	}
+	if notes == nil {
+		return floors, nil
 	}
 	return floors, p.raise(ctx, notes...)
 }

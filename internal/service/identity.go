@@ -75,7 +75,7 @@ func (p *Participant) claim() error {
 	if err != nil {
 		return err
 	}
-	generation, err := p.takeWord(p.ctx)
+	generation, err := p.takeWord(p.ctx, id)
 	if err != nil {
 		return fmt.Errorf("checking its %s: %w", generationVariable, err)
 	}

@@ -5,6 +5,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	mendedRestore = "the latest restore that is repaired, of "
 	// The floors of a backup show what it lacks only since its own last restore, and only to the cluster that gave them.
 	lapsedRestore = "the latest restore that can no longer be listed, of "
+	// A neighbour's floors say nothing of a service that the store did not serve.
+	foreignRestore = "the latest restore to a store that had not served it, of "
 )
 
 // mendingInterval is how often a restored service looks whether its list has become empty.
@@ -73,13 +76,14 @@ func searchFloor(hasReached func(uint32) (bool, error)) (at uint32, err error) {
 }
 
 // noteRestore comes before the store is claimed on an operator's word. It notes each word once, since the setting may stay.
-func (p *Participant) noteRestore(ctx context.Context, word string) error {
+// The strangers are the services that the store is not known to have served.
+func (p *Participant) noteRestore(ctx context.Context, word string, strangers ...string) error {
 	noted := identity.NamedMark("the restore of "+word, 1)
 	if has, err := p.hasMark(ctx, noted); has || err != nil {
 		return err
 	}
 	for _, service := range p.host.Services {
-		if err := p.noteRestoreOf(ctx, service); err != nil {
+		if err := p.noteRestoreOf(ctx, service, slices.Contains(strangers, service)); err != nil {
 			return err
 		}
 	}
@@ -87,7 +91,7 @@ func (p *Participant) noteRestore(ctx context.Context, word string) error {
 }
 
 // noteRestoreOf raises the floor that announces a restore last, so that whoever finds that finds the rest.
-func (p *Participant) noteRestoreOf(ctx context.Context, service string) error {
+func (p *Participant) noteRestoreOf(ctx context.Context, service string, isStranger bool) error {
 	last, err := p.readRestore(ctx, service)
 	if err != nil {
 		return err
@@ -106,6 +110,9 @@ func (p *Participant) noteRestoreOf(ctx context.Context, service string) error {
 	floors := []protocol.Epoch{identity.NamedMark(doubtedRestore+service, now)}
 	if last.At > 0 {
 		floors = append(floors, identity.NamedMark(earlierRestore+service, last.At))
+	}
+	if isStranger {
+		floors = append(floors, identity.NamedMark(foreignRestore+service, now))
 	}
 	if closed {
 		floors = append(floors, identity.NamedMark(oldestOpen+service, now))

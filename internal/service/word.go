@@ -40,7 +40,7 @@ func (p *Participant) markOf(word identity.Word) protocol.Epoch {
 }
 
 // takeWord returns the generation that the operator has given this store, or 0.
-func (p *Participant) takeWord(ctx context.Context) (uint64, error) {
+func (p *Participant) takeWord(ctx context.Context, storeID uint64) (uint64, error) {
 	word := identity.Word(p.cfg.Generation)
 	if word == 0 {
 		return 0, nil
@@ -51,7 +51,10 @@ func (p *Participant) takeWord(ctx context.Context) (uint64, error) {
 		p.logger.Warn(fmt.Sprintf("%s=%d is ignored, since no refusal of this service on this store has named it. Unset it", generationVariable, word))
 		return 0, nil
 	}
-	if err := p.noteRestore(ctx, p.markOf(word).String()); err != nil {
+	strangers, err := p.findStrangers(ctx, storeID, word.Generation())
+	if err != nil {
+		return 0, err
+	} else if err := p.noteRestore(ctx, p.markOf(word).String(), strangers...); err != nil {
 		return 0, err
 	}
 	return word.Generation(), p.tellOfWord(ctx, word)
