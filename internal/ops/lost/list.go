@@ -39,16 +39,23 @@ func (l *List) IsWhole() bool { return len(l.Gaps) == 0 && len(l.Left()) == 0 }
 
 // List returns a store's list. Until that has no gaps, or they are settled, it first searches the acceptors for more.
 func (o *Operator) List(ctx context.Context, store string) (*List, error) {
+	l, err := o.list(ctx, store)
+	if err != nil {
+		return l, err
+	}
+	return l, o.undoAgain(ctx, l)
+}
+
+// list asks no other store what has been undone.
+func (o *Operator) list(ctx context.Context, store string) (*List, error) {
 	l := &List{Store: store}
 	if err := o.describe(ctx, l); err != nil || l.restore.At == 0 {
 		return l, err
 	}
 	l.Restored = time.Unix(int64(l.restore.At), 0).UTC()
 	pages, err := o.read(ctx, l)
-	if err != nil {
+	if err != nil || l.restore.Closed {
 		return l, err
-	} else if l.restore.Closed {
-		return l, o.undoAgain(ctx, l)
 	}
 	listed := map[keelwright.ID]bool{}
 	for _, p := range l.Parts {
@@ -68,9 +75,6 @@ func (o *Operator) List(ctx context.Context, store string) (*List, error) {
 		return l, err
 	}
 	sortByTime(l.Parts)
-	if err := o.undoAgain(ctx, l); err != nil {
-		return l, err
-	}
 	if l.Gaps = s.gaps; len(l.Gaps) == 0 && (l.Kept || len(l.Parts) == 0) {
 		err = o.close(ctx, l)
 	}

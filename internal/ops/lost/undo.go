@@ -36,17 +36,32 @@ func (o *Operator) MayBeUndone(ctx context.Context, store string, parts []loss.P
 
 // Undo gives up some parts of a list, in every service that has lost one. It changes nothing unless each has them listed as lost.
 func (o *Operator) Undo(ctx context.Context, l *List, parts []loss.Part) error {
+	lists, err := o.listsOf(ctx, l, parts)
+	if err != nil {
+		return err
+	}
+	return o.undo(ctx, lists, parts)
+}
+
+// listsOf returns a list, and those of some parts' other services.
+func (o *Operator) listsOf(ctx context.Context, l *List, parts []loss.Part) (_ map[string]*List, err error) {
 	lists := map[string]*List{l.Store: l}
+	for _, p := range parts {
+		for _, store := range p.Services {
+			if lists[store] != nil {
+				continue
+			} else if lists[store], err = o.list(ctx, store); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return lists, nil
+}
+
+func (o *Operator) undo(ctx context.Context, lists map[string]*List, parts []loss.Part) error {
 	first, last := map[string][]keelwright.ID{}, map[string][]keelwright.ID{}
 	for _, p := range parts {
 		for _, store := range p.Services {
-			if lists[store] == nil {
-				other, err := o.List(ctx, store)
-				if err != nil {
-					return err
-				}
-				lists[store] = other
-			}
 			if store == p.KeyService {
 				last[store] = append(last[store], p.ID)
 			} else {
@@ -81,7 +96,8 @@ func (o *Operator) Undo(ctx context.Context, l *List, parts []loss.Part) error {
 
 // undoAgain is for a store that a second restore has taken back to before a part was undone. The acceptors still call that
 // transaction committed, so it is listed again, and only the other services remember. It was given up for good if the key's store
-// says so, which is told last, or else if all the others do.
+// says so, which is told last, or else if all the others do. The word of any one shows that it can never be whole, so it is
+// then undone everywhere.
 func (o *Operator) undoAgain(ctx context.Context, l *List) error {
 	undone := map[string]map[keelwright.ID]bool{}
 	undoneAt := func(store string, id keelwright.ID) bool {
@@ -102,17 +118,23 @@ func (o *Operator) undoAgain(ctx context.Context, l *List) error {
 		return undone[store][id]
 	}
 	var ids []keelwright.ID
+	var halfUndone []loss.Part
 	for _, p := range l.Left() {
 		witnesses := slices.DeleteFunc(slices.Clone(p.Services), func(store string) bool { return store == l.Store })
+		if !l.Kept || !slices.ContainsFunc(witnesses, func(store string) bool { return undoneAt(store, p.ID) }) {
+			continue
+		}
 		if slices.Contains(witnesses, p.KeyService) {
 			witnesses = []string{p.KeyService}
 		}
-		if l.Kept && len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(store string) bool { return !undoneAt(store, p.ID) }) {
+		if slices.ContainsFunc(witnesses, func(store string) bool { return !undoneAt(store, p.ID) }) {
+			halfUndone = append(halfUndone, p)
+		} else {
 			ids = append(ids, p.ID)
 		}
 	}
-	if ids == nil {
-		return nil
+	if err := o.finishUndoing(ctx, l, halfUndone); err != nil || ids == nil {
+		return err
 	}
 	for some := range slices.Chunk(ids, loss.MaxParts) {
 		if _, err := o.ask(ctx, l.Store, loss.Question{Verb: loss.Undo, At: l.restore.At, IDs: some}); err != nil {
@@ -121,6 +143,36 @@ func (o *Operator) undoAgain(ctx context.Context, l *List) error {
 	}
 	_, err := o.read(ctx, l)
 	return err
+}
+
+// finishUndoing takes parts that some service has undone. It fails if another cannot be asked, so that no list offers them for repair.
+// One that another has the work of, or that is gone for good, is left to the operator, since its key must not be freed.
+func (o *Operator) finishUndoing(ctx context.Context, l *List, parts []loss.Part) error {
+	leaveOut := func(why func(loss.Part, string) error) {
+		parts = slices.DeleteFunc(parts, func(p loss.Part) bool {
+			return slices.ContainsFunc(p.Services, func(store string) bool {
+				err := why(p, store)
+				if err != nil && o.Progress != nil {
+					o.Progress(fmt.Sprintf("Do not repair %v, which another service has undone. Mend it by hand and settle it, since %v.", p.ID, err))
+				}
+				return err != nil
+			})
+		})
+	}
+	leaveOut(func(_ loss.Part, store string) error {
+		if slices.Contains(o.Without, store) {
+			return fmt.Errorf("%s is gone", store)
+		}
+		return nil
+	})
+	lists, err := o.listsOf(ctx, l, parts)
+	if err != nil {
+		return fmt.Errorf("repair nothing yet, since %v was undone and must be undone again in all its services: %w", parts[0].ID, err)
+	}
+	leaveOut(func(p loss.Part, store string) error {
+		return lists[store].checkStates([]keelwright.ID{p.ID}, loss.Lost, loss.WasUndone)
+	})
+	return o.undo(ctx, lists, parts)
 }
 
 func (l *List) checkStates(ids []keelwright.ID, allowed ...loss.State) error {
