@@ -95,7 +95,20 @@ func (o *Operator) readCatalog(ctx context.Context, store string) (c catalog, er
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		c.series = append(c.series, mergeSeries(all[id]))
 	}
+	c.noteRetiredGroups(layout)
 	return c, nil
+}
+
+// noteRetiredGroups is for the groups that can no longer say whether they began empty. Their successors have their series, whose
+// ids carry the founding; see [protocol.Era].
+func (c *catalog) noteRetiredGroups(layout protocol.Layout) {
+	for _, g := range layout.Groups {
+		formatted := protocol.Era{Replacements: g.Replacements()}
+		own := slices.DeleteFunc(slices.Clone(c.series), func(s series) bool { return s.ID.Group() != g.ID })
+		if g.Stage == protocol.Retired && (len(own) == 0 || slices.ContainsFunc(own, func(s series) bool { return !formatted.Includes(s.ID) })) {
+			c.beganEmpty[g.ID] = true
+		}
+	}
 }
 
 // An epoch is all that the acceptors in reach know of a service's commits in one.

@@ -43,6 +43,32 @@ func TestAGroupThatBeganEmptyLeavesAGapUnlessTheCopyIsLater(t *testing.T) {
 	}
 }
 
+func TestARetiredGroupIsTakenToHaveBegunEmptyUnlessItsSeriesShowOtherwise(t *testing.T) {
+	const group = protocol.GroupID(0)
+	for name, c := range map[string]struct {
+		eras     []protocol.Era
+		replaced uint64
+		gap      bool
+	}{
+		"it was formatted":             {eras: []protocol.Era{{}}},
+		"it has had a machine changed": {eras: []protocol.Era{{}, {Replacements: 1}}, replaced: 1},
+		"it has lost every disk":       {eras: []protocol.Era{{Founding: 4711}}, gap: true},
+		"it has left no series":        {gap: true},
+	} {
+		s := search{catalog: catalog{beganEmpty: map[protocol.GroupID]bool{}}}
+		for _, era := range c.eras {
+			s.catalog.series = append(s.catalog.series, series{ID: era.NewSeries(group.Acceptor(0), 1)})
+		}
+		s.catalog.noteRetiredGroups(protocol.Layout{Groups: []protocol.Group{
+			{ID: group, Stage: protocol.Retired, Successor: 1, Hosts: []protocol.Host{{Generation: c.replaced << 32}}},
+			{ID: 1, Stage: protocol.Active},
+		}})
+		if s.addGapsOfThePast(nil); (len(s.gaps) == 1) != c.gap {
+			t.Errorf("if %s, the gaps are %v", name, s.gaps)
+		}
+	}
+}
+
 func TestOnlyTheAcceptorThatMintsInASeriesBoundsItBelowItsReach(t *testing.T) {
 	const id = protocol.SeriesID(1)
 	opener, other := id.OpeningAcceptor(), id.OpeningAcceptor()+1
