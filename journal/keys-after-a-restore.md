@@ -20,7 +20,7 @@ A restore leaves a doubt in the store, as floors. It is *held* until the list is
 We meant `--settle-unknown` to free the keys as well. It does not, since an operator who has compared some rows has not thereby accepted a second commit.
 
 A copy of a key is now evidence only of a loss. The restored store judges the id in it by its fence, or by the backup's floor, which it notes during the search. So a copy that has outlasted its key is passed over.
-At first a complete list made the copies needless. A list can still be short after lost disks ([fix-33003](bugs/fix-33003-a-retired-group-hid-its-lost-disks.md)), so they are always read.
+At first a complete list made the copies needless. A list was then found short after lost disks ([fix-33003](bugs/fix-33003-a-retired-group-hid-its-lost-disks.md)), so they are always read.
 A copy has no digest. An instruction has no room for one that `aeb32630` would pass over, and a client does not know a service's release. So an `Exec` that meets only a copy is told that the key has committed, and not that its own request has.
 
 ## When the doubt ends
@@ -62,6 +62,6 @@ The search ends at the epoch that a series' own acceptor names, if that is still
 
 - A part's key is not saved with a majority, which would make entries with no client rare.
 - A commit that an operator has forced over a presumed abort is on no list, and leaves no gap ([keys-34001](bugs/keys-34001-a-forced-commit-is-on-no-list.md)).
-- Floors that a neighbour raised in a store which never served this service pass for a backup's ([fix-33005](bugs/fix-33005-a-neighbours-floors-pass-for-a-backups.md)).
+- Floors count only in a store that has served the service. Those that a neighbour has raised there since it left still pass for a backup's ([fix-33005](bugs/fix-33005-a-neighbours-floors-pass-for-a-backups.md)).
 - After `--free-keys`, a lost key that is on no list and has no copy commits again. Nothing knows it, and the only other choice is to wait.
 - The search has not been timed at the main job's rate. Its work follows the backup's age, but it reads one series at a time.

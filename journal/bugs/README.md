@@ -1144,10 +1144,10 @@ The open ones are in [the known issues](../../README.md#known-issues). [Earlier 
 | [fix-33002](fix-33002-an-earlier-loss-left-a-false-gap.md) | A part that an earlier restore had lost left a false gap, and held the keys | fixed |
 | [fix-33201](fix-33201-a-move-set-off-a-deferred-trigger.md) | A move still set off a deferred trigger, or a rule | fixed |
 | [fix-33202](fix-33202-a-move-unlinked-a-shared-large-object.md) | Between two schemas of one database, a move still destroyed large objects | fixed |
-| [fix-33003](fix-33003-a-retired-group-hid-its-lost-disks.md) | Once a group that lost its disks has retired, a short list is called complete | partly open |
+| [fix-33003](fix-33003-a-retired-group-hid-its-lost-disks.md) | Once a group that lost its disks has retired, a short list is called complete | fixed |
 | [fix-33203](fix-33203-an-outbox-in-another-schema.md) | No step that added an event could commit, if the outbox was in another schema | fixed |
-| [fix-33004](fix-33004-an-undone-part-is-outvoted.md) | An undone transaction can be repaired, if several of its stores are restored again | open |
-| [fix-33005](fix-33005-a-neighbours-floors-pass-for-a-backups.md) | A neighbour's floors pass for a backup's, and a lost key commits twice | open |
+| [fix-33004](fix-33004-an-undone-part-is-outvoted.md) | An undone transaction can be repaired, if several of its stores are restored again | fixed |
+| [fix-33005](fix-33005-a-neighbours-floors-pass-for-a-backups.md) | A neighbour's floors pass for a backup's, and a lost key commits twice | partly open |
 | [fix-33105](fix-33105-javas-check-undid-a-pools-schema.md) | Java's check of a pool undid its schema, and commits went to another | fixed |
 | [fix-33205](fix-33205-a-consumer-in-memory-counted-as-lasting.md) | A NATS consumer in memory counted as lasting, and a restart lost events | fixed |
 | [conn-39503](conn-39503-an-order-to-end-a-wait-names-only-a-number.md) | Just after a MySQL switchover, an order to end a lock wait can reach the other server's session | open |

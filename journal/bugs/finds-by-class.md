@@ -31,7 +31,7 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 
 | class | fixed | open | limit | no bug | all |
 | --- | --: | --: | --: | --: | --: |
-| wrong | 519 | 31 | 8 | 1 | 559 |
+| wrong | 521 | 29 | 8 | 1 | 559 |
 | security | 58 | 7 | 1 | 0 | 66 |
 | stop | 140 | 38 | 1 | 0 | 179 |
 | late | 45 | 38 | 0 | 0 | 83 |
@@ -39,13 +39,13 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 36 | 12 | 1 | 0 | 49 |
 | cost | 11 | 7 | 0 | 0 | 18 |
 | test | 21 | 0 | 0 | 0 | 21 |
-| total | 964 | 174 | 11 | 4 | 1153 |
+| total | 966 | 172 | 11 | 4 | 1153 |
 
 ## Filed since `3970b333`
 
 | class | fixed | open | limit | no bug | all | from changes since |
 | --- | --: | --: | --: | --: | --: | --: |
-| wrong | 82 | 24 | 2 | 0 | 108 | 58 |
+| wrong | 84 | 22 | 2 | 0 | 108 | 58 |
 | security | 9 | 3 | 0 | 0 | 12 | 4 |
 | stop | 29 | 14 | 1 | 0 | 44 | 22 |
 | late | 5 | 12 | 0 | 0 | 17 | 2 |
@@ -53,4 +53,4 @@ We did not run the rest on `3970b333`, so that column is a lower bound. Mistakes
 | report | 13 | 11 | 1 | 0 | 25 | 7 |
 | cost | 4 | 6 | 0 | 0 | 10 | 0 |
 | test | 0 | 0 | 0 | 0 | 0 | 0 |
-| total | 162 | 88 | 4 | 0 | 254 | 110 |
+| total | 164 | 86 | 4 | 0 | 254 | 110 |

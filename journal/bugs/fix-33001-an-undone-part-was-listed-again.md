@@ -6,10 +6,10 @@
 
 **Cause.** The settlement was only in the stores, and the acceptors still call the transaction committed.
 
-**Fix.** Each run of `keelwright lost` reads the lists of a lost part's other services, and undoes again what the key's store, or else all of them, have undone.
+**Fix.** Each run of `keelwright lost` reads the lists of a lost part's other services, and undoes again what any of them has undone ([fix-33004](fix-33004-an-undone-part-is-outvoted.md)).
 
-**What is left.** If such a service is down, the command only says so. If every store that knew has been restored again, both tries are listed, and the operator must repair the same one everywhere. Take new backups after you undo anything.
+**What is left.** If every service that remembers is down, the command only says so. If every store that knew has been restored again, both tries are listed, and the operator must repair the same one everywhere. To close that, the acceptors would have to keep the settlement. Take new backups after you undo anything.
 
-**Test.** `TestAnOrderThatEveryServiceHasLostCanBeUndone` (`verify/e2e/restore`). None shows what is left.
+**Test.** `TestAnOrderThatEveryServiceHasLostCanBeUndone` (`verify/e2e/restore`). `TestAnUndoneOrderStaysUndoneThoughEveryServiceIsRestoredAgain` shows what is left, and is marked as expected to fail.
 
 **Cost.** The command asks each other service one question, and reads its list if it has one.
