@@ -300,3 +300,4 @@ Some older words: *boot* is incarnation, *heir* is successor, *seated* is unrest
 - [review-of-changed-checks](review-of-changed-checks.md): Each change to a check, reviewed by somebody who did not write it.
 - [suspicions](suspicions.md): What was suspected by reading at `df0bf7a`, and how each was settled.
 - [searches-since-9d016a19](searches-since-9d016a19.md): Each search's finds by class, how many came from fixes, and what the fixes cost.
+- [searches-since-aeb32630](searches-since-aeb32630.md): The searches since `aeb32630`, and the attacks on its fixes.

@@ -1,4 +1,6 @@
-# What the fixes since df0bf7a cost
+# What the fixes cost
+
+The first three sections are of the fixes since `df0bf7a`, and [the last](#since-aeb32630) of those since `aeb32630`.
 
 [Each bug's file](bugs/README.md) has its own cost. This entry has their sum, and the largest.
 
@@ -50,3 +52,30 @@ Its batches now go one part at a time if the application's code could see the di
 
 Ids, messages, data directories, tickets, every store's tables and the `Store` contract changed. A cluster from `df0bf7a` is refused, and cannot be upgraded in place.
 The acceptors' lists are half as long again, each store keeps a receipt of each commit for the retention, and the embedded store writes its log twice.
+
+## Since aeb32630
+
+**The main job is as fast as it was.** These are three pairs in turn on 32 cores, at `aeb32630` and `d5885539`, by `scripts/bench harborline six production duration=10s seed=901`. `production` is `harborline` with six acceptors and `shows_parts`. No run broke a promise.
+
+| load | build | p99 in ms, or the share that failed | CPU a booking, µs | stolen, % |
+| --- | --- | --- | --- | --- |
+| `harborline` | `aeb32630` | 29.6, 12.2, 13.3 | 813, 795, 806 | 1.4, 0.1, 0.3 |
+| | `d5885539` | 15.1, 13.5, 12.4 | 801, 802, 801 | 0.6, 0.1, 0.1 |
+| `six` | `aeb32630` | 28.0, 17.4, 18.3 | 838, 847, 848 | 2.7, 0.1, 0.2 |
+| | `d5885539` | 19.0, 18.2, 15.8 | 847, 852, 846 | 0.5, 0.1, 0.1 |
+| `production` | `aeb32630` | 60%, 49%, 45% | 890, 903, 903 | 2.0, 0.1, 0.0 |
+| | `d5885539` | 43%, 52%, 46% | 888, 906, 921 | 0.2, 0.2, 0.0 |
+
+`production` still collapses ([load-24004](bugs/load-24004-listed-parts-collapse-with-no-fault.md)). The SQL paths' costs were counted in statements, and have not been timed.
+
+| fix | what it costs |
+| --- | --- |
+| [Keys after a restore](keys-after-a-restore.md) | New keys wait for `keelwright lost`, which takes at least 22 s. One entry with no client holds them until it is repaired or they are freed. |
+| [A store's check](who-has-the-record.md) | A service that starts takes no work while a group's only majority has a new, old or regained disk. Posts of counts double with several groups. |
+| [Switchovers and poolers](switchovers-and-poolers.md) | Up to ten queries a second for each replica, and 100 ms for each start and failover. A pooler needs a direct route beside it, and a statement through it carries one more. A read-only server refuses reads too. |
+| [MySQL's switchovers](mysql-switchovers.md) | With a standby, one more statement for a commit and one more round trip for an abort. |
+| [Events' ids](event-ids.md) | Steps and joined calls with events take one more round trip in MySQL, and three in PostgreSQL. |
+| Tables of one moment | Each SQL replica writes four rows every five seconds, even while idle. |
+| A pause beside a restore | Scheduled backups fail until the restored store is repaired. |
+| [Repeats to a full peer](work-added-when-behind.md) | A peer that was full may wait 25 ms for its next packet. At a full store, most failed keyed calls get *unknown*. |
+| [Version 7](versions-of-messages.md#version-7-and-the-end-of-version-5-on-the-link) | Programs of 0.1.0 are refused. |
