@@ -33,3 +33,4 @@ It did not reach the full rate, overload, clocks, full disks, a service's power 
 - At a round trip of 180 ms, a commit once took 5.9 s. Fetching 64 results of 32 KiB took 9 s.
 - By reading, `replace` can race a spare for a seat, and a revoked service keeps every list that names it.
 - Beside heavy load, the audit's `steps-lost-after-word` and `shards-restored` missed their times. Neither was traced.
+- Once, in `steps-last-commits-lost` on one starved core, a client was told that a commit was readable, and its service, killed 50 ms after learning of it, had not recorded applying it. It applied it on its restart. The kill may only have cut the record off.
