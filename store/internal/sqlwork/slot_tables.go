@@ -228,10 +228,17 @@ func (t SlotTx) delete(ctx context.Context, slots shard.Range, rows int64) (int6
 	before, err := t.Copier.Deleted(ctx)
 	if err != nil {
 		return 0, err
-	} else if err := t.onlyMoving(ctx, rows, func() error { return t.Copier.Delete(ctx, slots) }); err != nil {
-		return 0, err
 	}
-	after, err := t.Copier.Deleted(ctx)
+	var after int64
+	err = t.onlyMoving(ctx, rows, func() (err error) {
+		if err = t.Copier.Delete(ctx, slots); err == nil {
+			after, err = t.Copier.Deleted(ctx)
+		}
+		return err
+	})
+	if after-before > rows { // the caller declines that, whatever has deleted them
+		err = nil
+	}
 	return after - before, err
 }
 
