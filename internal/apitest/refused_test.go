@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelwright/keelwright"
 	"github.com/keelwright/keelwright/internal/config"
+	"github.com/keelwright/keelwright/internal/node"
 	"github.com/keelwright/keelwright/internal/transport"
 )
 
@@ -40,7 +41,7 @@ func TestAClientBeyondTheBoundOnSessionsIsToldSoAtOnce(t *testing.T) {
 	profile, err := authority.Acceptor(0, config.ServerSettings{Dir: t.TempDir()})
 	check(err)
 	a := new(fullAcceptor)
-	a.endpoint = transport.NewEndpoint(transport.Config{TLS: profile.TLS(), Listen: true}, a)
+	a.endpoint = transport.NewEndpoint(transport.Config{TLS: profile.TLS(), Listen: true, Protocols: []string{node.Protocol}}, a)
 	env := transport.Env{ListenUDP: func(string) (*net.UDPConn, error) { return conn, nil }}
 	loop, err := transport.Listen(transport.WithEnv(t.Context(), env), "", a.endpoint, func(time.Duration) time.Duration { return transport.Never })
 	check(err)
