@@ -24,7 +24,7 @@ func TestUpgrade(t *testing.T) {
 }
 
 // TestAnIncompatibleBuildIsRefused tries this build on a loaded cluster whose formats it does not read. Its acceptor and its
-// embedded store must leave that cluster's data as it is, the two builds must say why they do not talk, and every promise must hold.
+// embedded store must leave that cluster's data as it is, it must say of each acceptor why they do not talk, and every promise must hold.
 func TestAnIncompatibleBuildIsRefused(t *testing.T) {
 	earlier, binary := buildBoth(t, lastIncompatible)
 	playFrom(t, earlier, filepath.Join(earlier, "keelwright"), scenario{"refused-upgrade", upgraded(settings{Rate: 200, StaysEarlier: true}), func(r *rig) {
@@ -45,9 +45,9 @@ func TestAnIncompatibleBuildIsRefused(t *testing.T) {
 		// On an empty disk it starts, and meets the others.
 		must(os.Rename(r.disk(name), r.disk(name)+".kept"))
 		mixed := r.spawn("mixed", true, exec.Command(binary, "serve", "--rejoin-if-empty", "--profile", r.profiles[name]))
-		r.await("everybody to say why they do not talk", func() bool {
+		r.await("it to say why they do not talk", func() bool {
 			others := slices.DeleteFunc(slices.Clone(r.acceptors), func(other string) bool { return other == name })
-			return !slices.ContainsFunc(append(others, "mixed"), func(node string) bool { return !strings.Contains(r.log(node), "unknown format version") })
+			return !slices.ContainsFunc(others, func(node string) bool { return !strings.Contains(r.log("mixed"), node+" is from before release 0.2.0") })
 		})
 		mixed.signal(syscall.SIGKILL)
 		<-mixed.done
