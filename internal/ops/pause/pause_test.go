@@ -64,11 +64,16 @@ func TestStoresThatAreRestoredToAPauseHaveBalancedBooks(t *testing.T) {
 	for name, at := range copies {
 		b.serve(name, at, word.For(b.cluster.ServiceProfile(name), at.db, 1))
 	}
-	b.pause(func() { // so any part in a copy has had its outcome
-		if total(copies) != 0 {
-			t.Errorf("once they are served, the copies' balances add up to %d", total(copies))
+	for name, at := range copies { // no pause holds beside a restored store, so this waits for the outcomes itself
+		for len(must(at.db.Held(b.ctx))) > 0 {
+			if time.Sleep(10 * time.Millisecond); b.ctx.Err() != nil {
+				t.Fatalf("the copy of %s still holds a part", name)
+			}
 		}
-	})
+	}
+	if total(copies) != 0 {
+		t.Errorf("once they are served, the copies' balances add up to %d", total(copies))
+	}
 }
 
 func TestWorkWaitsOutALongPauseAndOtherServicesCarryOn(t *testing.T) {
