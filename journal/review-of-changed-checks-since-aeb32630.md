@@ -37,3 +37,15 @@ It also broke `read-your-writes` once, and **that is unexplained.** A service le
 The audit writes that record only after the store's `Commit` returns, so the kill may have come between the two. That is a guess, and the run was not repeated.
 
 **The review missed one test.** `TestAWordExcusesOnlyThePartThatWasLost` still expected the audit to excuse a lost key's second commit, and so always failed. Its second transaction is now another booking, and an abort of the lost key must be a violation.
+
+## Later changes
+
+Another reader judged these, also by reading.
+
+| test | what changed, and why | verdict |
+| --- | --- | --- |
+| `TestAnIncompatibleBuildIsRefused` | It expects the refusal in the handshake. | **Looser:** the acceptors of `df0bf7a` no longer log why, since they are sent no message. It is stricter in naming each peer, and its checks of data are unchanged. |
+| `TestStoresThatAreRestoredToAPauseHaveBalancedBooks` | It polls `Held`, since no pause holds beside a restored store. | As strict. |
+| `TestAClientBeyondTheBoundOnSessionsIsToldSoAtOnce` | Its acceptor offers a protocol. | As strict. |
+| `TestAWordExcusesOnlyThePartThatWasLost` | Its second transaction is another booking, since no word frees a key. | Stricter. |
+| Java's `aPoolForAnotherDatabaseIsRefused` | Its pool keeps one idle connection. | The same assertions, but **an easier set-up.** With none, a waiter once stalled after the pool dropped a connection. That was not traced, and users could meet it. |
