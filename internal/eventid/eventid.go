@@ -119,18 +119,11 @@ func (e *Events) Changes(ctx context.Context, part api.Part) (changes []Change) 
 	if len(e.provisional) == 0 {
 		return nil
 	}
-	if lost, is := ctx.Value(repairKey{}).(api.ID); is {
+	if lost, is := api.RepairOf(ctx); is {
 		part.Tx = lost
 	}
 	for _, id := range e.provisional {
 		changes = append(changes, Change{id.text + id.tag, id.in(part) + id.tag, id.seqs})
 	}
 	return changes
-}
-
-type repairKey struct{}
-
-// InRepair is the context in which to prepare work that stands for a lost transaction's.
-func InRepair(ctx context.Context, lost api.ID) context.Context {
-	return context.WithValue(ctx, repairKey{}, lost)
 }

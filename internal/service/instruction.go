@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/keelwright/keelwright/internal/api"
-	"github.com/keelwright/keelwright/internal/eventid"
 	"github.com/keelwright/keelwright/internal/protocol"
 	"github.com/keelwright/keelwright/internal/scope"
 	"github.com/keelwright/keelwright/internal/shard"
@@ -107,7 +106,7 @@ func (h *Host) prepareWork(ctx context.Context, req api.Request, client string, 
 		return "", api.ErrWorkEnded
 	}
 	if id := idFor(req.Part, in); id != req.Tx {
-		ctx = eventid.InRepair(ctx, id)
+		ctx = api.InRepair(ctx, id)
 	}
 	return result, work.Prepare(ctx, req)
 }
