@@ -91,11 +91,34 @@ An idle test may now take 45 minutes, since it mostly waits. The cost of a fulle
 That run found most of its dependencies compiled. With an empty cache the builds take about two minutes more.
 One test of the link takes 200 s of CPU, and that turned out to be [core-17004](bugs/core-17004-a-full-acceptor-is-sent-its-backlog-again.md).
 
+## Less work for the same checks
+
+The target after `aeb32630` was 40 minutes on eight cores. **It is missed.** The fixes' new tests took about as much as these changes saved.
+
+| change | what it gains by itself |
+| --- | --- |
+| One build holds 388 of 399 planted bugs. Each changed function gets a copy, which a variable turns on. The record names the case that catches a bug, and not only its test. | 4,500 s of CPU became 1,215, on a crowded machine. |
+| The control repeats only the catches. The other tests and seeds are the ones that their own packages run. | 1,215 s became 655. |
+| The fix of [core-17004](bugs/core-17004-a-full-acceptor-is-sent-its-backlog-again.md). | One test of the link took 200 s, and takes a few. |
+| Every build has `-trimpath`, so earlier commits and fresh clones share the cache. | Not measured. |
+
+To put a bug's body in a nested block of the same function would have been simpler. But a `:=` there shadows a named result, where at the top of a function it assigns to it.
+
+**What stands in the way.** The jobs with deadlines take about 18,000 s, which is 38 minutes of eight cores that are never idle, and their reservations keep about five busy.
+Profiles of samples of the shards', MariaDB's and the reservations' tests are flat: the race detector and the kernel lead, and nothing of ours is above 1%. In MySQL's small tests, starting the server is over half.
+
+**No one whole run has ended since these changes.** Both parts below shared the machine with other work.
+
+| commit | jobs | result |
+| --- | --- | --- |
+| `b1243267` | The protocol, the models, the simulator, the planted bugs, MySQL, the server, and 11 of the audit's scenarios | 6,400 s of CPU, and all passed. TypeScript failed beside them ([fix-33301](bugs/fix-33301-a-loan-waited-for-the-pools-check.md)). |
+| `adcea20f` | The rest | Five jobs failed, each for one test: the order of two refusals, a package that the SDK may not link, and three tests that expected the earlier behaviour. Each was mended, and that test was run again by itself. |
+
 ## Left to try
 
 - Share one database server among a package's slices. Each of MySQL's 23 starts its own.
-- Build earlier commits with `-trimpath`, so that the upgrade tests' builds are cached.
-- Let the planted bugs' control reuse the simulator's own job.
+- Let a short job start while a wide one waits for cores. Half of the machine was idle for three minutes behind one.
+- Run MySQL's tests with its default `binlog_order_commits`, which is stricter and slower.
 - Split the simulator's and the protocol's longest tests, which end last among the idle jobs.
 
 ## The checks of `9192646d`
