@@ -112,7 +112,7 @@ Profiles of samples of the shards', MariaDB's and the reservations' tests are fl
 | commit | jobs | result |
 | --- | --- | --- |
 | `b1243267` | The protocol, the models, the simulator, the planted bugs, MySQL, the server, and 11 of the audit's scenarios | 6,400 s of CPU, and all passed. TypeScript failed beside them ([fix-33301](bugs/fix-33301-a-loan-waited-for-the-pools-check.md)). |
-| `adcea20f` | The rest | Five jobs failed, each for one test: the order of two refusals, a package that the SDK may not link, and three tests that expected the earlier behaviour. Each was mended, and that test was run again by itself. |
+| `adcea20f` | The rest, but for most quiet jobs, when it was stopped after 53 minutes | 15,700 s of CPU. Five jobs failed, each for one test: the order of two refusals, a package that the SDK may not link, and three tests that expected the earlier behaviour. Each was mended, and that test was run again by itself. |
 
 ## Left to try
 
